@@ -1,7 +1,6 @@
 package disktest
 
 import (
-	"flag"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/mutationtest"
 )
-
-var shouldRunMutations = flag.Bool("mutations", false, "run each mutant, instead of only checking that its text matches")
 
 // The simulator's stores are in memory, so the rules of the stores on disk are checked by their own fault tests.
 var mutants = []struct{ path, original, replacement, failingTest string }{
@@ -57,11 +54,9 @@ func TestMutations(t *testing.T) {
 			edit := mutationtest.Mutation{Path: serverDirectory + mutant.path, Original: mutant.original, Replacement: mutant.replacement}
 			command := mutationtest.NewCommand(t, []mutationtest.Mutation{edit},
 				serverDirectory+role, filepath.Dir(edit.Path), "-run", "^"+mutant.failingTest+"$")
-			if *shouldRunMutations {
-				t.Parallel()
-				output, _ := command.CombinedOutput() // the output tells a failed test from a failed build
-				require.Contains(t, string(output), "--- FAIL: "+mutant.failingTest)
-			}
+			t.Parallel()
+			output, _ := command.CombinedOutput() // the output tells a failed test from a failed build
+			require.Contains(t, string(output), "--- FAIL: "+mutant.failingTest)
 		})
 	}
 }

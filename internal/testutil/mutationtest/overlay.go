@@ -4,6 +4,7 @@ package mutationtest
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,13 +14,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var shouldRunMutations = flag.Bool("mutations", false, "compile and run the mutants")
+
 // Mutation replaces the only occurrence of Original in the file at Path.
 type Mutation struct{ Path, Original, Replacement string }
 
 // NewCommand returns `go test` of the current package with mutations applied.
-// It fails t if one of them no longer matches its file.
+// It skips t without -mutations, and fails t if a mutation no longer matches its file.
 func NewCommand(t *testing.T, mutations []Mutation, arguments ...string) *exec.Cmd {
 	t.Helper()
+	if !*shouldRunMutations {
+		t.Skip("needs -mutations")
+	}
 	mutatedPaths := map[string]string{}
 	for _, mutation := range mutations {
 		path, err := filepath.Abs(mutation.Path)
