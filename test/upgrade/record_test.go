@@ -1,27 +1,16 @@
 package upgrade
 
 import (
-	"archive/zip"
-	"bufio"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
-)
-
-var (
-	releasedBinary = flag.String("record-binary", "", "a released cutlog binary, with which TestRecordArchive writes an archive")
-	releaseCommit  = flag.String("record-release", "", "the commit of -record-binary, a key of releases")
 )
 
 const (
@@ -34,6 +23,8 @@ type release struct {
 	// The first two releases accepted a submoduleContent that git refuses, and the tagName "latest".
 	submoduleContent, tagName string
 	devArguments              []string
+	// hasRepository adds an import and an export, whose bare repository is in the archive.
+	hasRepository bool
 }
 
 var releases = map[string]release{
@@ -41,6 +32,10 @@ var releases = map[string]release{
 	"1a5332c": {submoduleContent: "not hex", tagName: "latest"},
 	"85212ec": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
 	"f23ab09": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
+	"ce48c43": {
+		submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"},
+		hasRepository: true,
+	},
 }
 
 func formatArchivePath(commit string) string { return "testdata/" + commit + ".zip" }
@@ -122,39 +117,19 @@ func killGateway(t *testing.T, directory string) {
 }
 
 func TestRecordArchive(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("needs -record-binary and -record-release")
+	r := newRecorder(t)
+	recorded := releases[*releaseCommit]
+	stopDev := r.startDev(append([]string{"--log-servers", "6"}, recorded.devArguments...)...)
+	routes := recorded.writeHistory(t, r.server)
+	if recorded.hasRepository {
+		recordRepository(r)
 	}
-	require.Contains(t, releases, *releaseCommit)
-	directory, recorded := t.TempDir(), releases[*releaseCommit]
-	dev := exec.CommandContext(testcluster.NewContext(t), *releasedBinary,
-		"dev", "--data-dir", directory, "--listen", testcluster.PickLoopbackHost()+":0", "--log-servers", "6")
-	dev.Args = append(dev.Args, recorded.devArguments...)
-	stdout, err := dev.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, dev.Start())
-	line, err := bufio.NewReader(stdout).ReadString('\n')
-	require.NoError(t, err)
-	server, responses := strings.Fields(line)[1], map[string]string{}
-	for _, route := range recorded.writeHistory(t, server) {
-		responses[route] = summarizeResponse(t, server+route)
+	responses := map[string]string{}
+	for _, route := range routes {
+		responses[route] = summarizeResponse(t, r.server+route)
 	}
-	killGateway(t, directory)
-	require.NoError(t, dev.Process.Signal(syscall.SIGTERM))
-	require.NoError(t, dev.Wait())
-
-	text, err := json.Marshal(responses)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(directory, responsesFile), text, 0o600))
-	logs, err := filepath.Glob(filepath.Join(directory, "*.log"))
-	require.NoError(t, err)
-	for _, path := range append(logs, filepath.Join(directory, "nodes.json")) {
-		require.NoError(t, os.Remove(path))
-	}
-	file, err := os.Create(formatArchivePath(*releaseCommit))
-	require.NoError(t, err)
-	defer file.Close()
-	archive := zip.NewWriter(file)
-	require.NoError(t, archive.AddFS(os.DirFS(directory)))
-	require.NoError(t, archive.Close())
+	killGateway(t, r.directory)
+	stopDev()
+	r.writeJSON(responsesFile, responses)
+	r.writeArchive(*releaseCommit)
 }

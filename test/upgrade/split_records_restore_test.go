@@ -22,7 +22,11 @@ import (
 // restoreCopy replaces the directory of a stopped member with a copy, and declares the restore.
 func restoreCopy(t *testing.T, member *testcluster.Node) {
 	member.RestoreDisk(member.CopyDisk())
-	file, err := os.OpenFile(filepath.Join(member.DataDirectory, "node.witness"), os.O_WRONLY|os.O_APPEND, 0)
+	declareRestore(t, member.DataDirectory)
+}
+
+func declareRestore(t *testing.T, nodeDirectory string) {
+	file, err := os.OpenFile(filepath.Join(nodeDirectory, "node.witness"), os.O_WRONLY|os.O_APPEND, 0)
 	require.NoError(t, err)
 	_, err = file.WriteString("\n")
 	require.NoError(t, errors.Join(err, file.Close()))

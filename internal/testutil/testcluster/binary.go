@@ -122,6 +122,8 @@ func WaitUntil(t testing.TB, check func() error) {
 
 // Invocation describes one run of the CLI.
 type Invocation struct {
+	// Binary defaults to GetBinary.
+	Binary    string
 	Arguments []string
 	Directory string
 	Stdin     string
@@ -144,7 +146,10 @@ func NewCommand(t testing.TB, invocation Invocation) *exec.Cmd {
 // NewCommandContext is like NewCommand, but kills the process when ctx ends rather than after Timeout.
 func NewCommandContext(ctx context.Context, t testing.TB, invocation Invocation) *exec.Cmd {
 	t.Helper()
-	command := exec.CommandContext(ctx, GetBinary(t), invocation.Arguments...)
+	if invocation.Binary == "" {
+		invocation.Binary = GetBinary(t)
+	}
+	command := exec.CommandContext(ctx, invocation.Binary, invocation.Arguments...)
 	KillOnExit(command)
 	command.Dir, command.Stdin = invocation.Directory, strings.NewReader(invocation.Stdin)
 	inherited := slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "CUTLOG_") })
