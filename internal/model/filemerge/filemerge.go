@@ -1,0 +1,71 @@
+// Package filemerge combines two edits of one file, by mode and by content separately.
+package filemerge
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/gitattributes"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
+)
+
+// File is one side of a merge. The zero File is absent.
+type File struct {
+	Mode    change.Mode
+	Content []byte
+}
+
+func (f File) isRegular() bool { return f.Mode == change.ModeFile || f.Mode == change.ModeExecutable }
+
+// Outcome says how a merge ended.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Clean Outcome = iota
+	// Markers means that the result has conflict markers.
+	Markers
+	// Unmergeable means that there is no result: a side is absent or no regular file, or both changed binary content.
+	Unmergeable
+)
+
+// Options are the parameters of Merge. The labels end the first and the last line of each conflict.
+type Options struct {
+	Driver                 gitattributes.MergeDriver
+	OursLabel, TheirsLabel string
+}
+
+// Merge applies the edit from base to theirs to ours. base is absent if both sides added the file, which is then executable if either is.
+func Merge(base, ours, theirs File, options Options) (File, Outcome) {
+	hasBase := base.Mode != 0
+	if !ours.isRegular() || !theirs.isRegular() || hasBase && !base.isRegular() {
+		return File{}, Unmergeable
+	}
+	merged, conflictCount := ours, 0
+	if ours.Mode == cmp.Or(base.Mode, change.ModeFile) {
+		merged.Mode = theirs.Mode
+	}
+	switch {
+	case bytes.Equal(ours.Content, theirs.Content), hasBase && bytes.Equal(base.Content, theirs.Content):
+	case hasBase && bytes.Equal(base.Content, ours.Content):
+		merged.Content = theirs.Content
+	case options.Driver == gitattributes.MergeBinary,
+		linediff.IsBinary(base.Content), linediff.IsBinary(ours.Content), linediff.IsBinary(theirs.Content):
+		return File{}, Unmergeable
+	case options.Driver == gitattributes.MergeUnion:
+		merged.Content = linediff.MergeUnion(base.Content, ours.Content, theirs.Content)
+	default:
+		merged.Content, conflictCount = linediff.MergeTexts(base.Content, ours.Content, theirs.Content, options.OursLabel, options.TheirsLabel)
+	}
+	if conflictCount > 0 {
+		return merged, Markers
+	}
+	return merged, Clean
+}
+
+// IsReversible reports whether merged, the result of Merge, yields ours again in a clean merge from theirs back to base.
+func IsReversible(base, ours, theirs, merged File, options Options) bool {
+	reversed, outcome := Merge(theirs, merged, base, options)
+	return outcome == Clean && reversed.Mode == ours.Mode && bytes.Equal(reversed.Content, ours.Content)
+}
