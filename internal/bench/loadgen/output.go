@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/civet-labs/cutlog/internal/platform/bounded"
 )
 
 // A worker's files are named outputNamePrefix, the run ID, the worker index and one of these extensions.
@@ -37,9 +39,11 @@ func WriteReportFile(path string, report *Report) error {
 	return os.WriteFile(path, data, 0o644)
 }
 
+const maxReportBytes = 256 << 20
+
 // ReadReportFile returns a report that Merge can use.
 func ReadReportFile(path string) (*Report, error) {
-	data, err := os.ReadFile(path)
+	data, err := bounded.ReadFile(path, maxReportBytes)
 	if err != nil {
 		return nil, err
 	}

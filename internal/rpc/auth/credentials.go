@@ -7,8 +7,9 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
-	"os"
 	"path/filepath"
+
+	"github.com/civet-labs/cutlog/internal/platform/bounded"
 )
 
 // The files of a credentials directory. Only the operator's has CAKeyFile.
@@ -60,7 +61,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 
 // readPEMFile drops a byte order mark, which would hide the first block from the decoder.
 func readPEMFile(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
+	data, err := bounded.ReadFile(path, bounded.MaxConfigBytes)
 	return bytes.TrimPrefix(data, []byte("\uFEFF")), err
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/bounded"
 )
 
 // ClientConfig says how a client reaches a cluster.
@@ -72,7 +73,7 @@ func (c ClientConfig) resolveToken() (string, error) {
 	case c.Token != "" && c.TokenFile != "":
 		return "", apierror.New(apierror.InvalidArgument, "both Token and TokenFile are set, expected at most one")
 	case c.TokenFile != "":
-		data, err := os.ReadFile(c.TokenFile)
+		data, err := bounded.ReadFile(c.TokenFile, bounded.MaxConfigBytes)
 		if err != nil {
 			return "", err
 		}

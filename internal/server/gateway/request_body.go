@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
@@ -144,7 +143,7 @@ func (m *memory) readJSON(writer http.ResponseWriter, request *http.Request, max
 	defer body.releaseData()
 	if err := decodeStrictJSON(body.data, value); err != nil {
 		body.release()
-		return reservation{}, apierror.New(apierror.InvalidArgument, "malformed JSON body: %.256s", err)
+		return reservation{}, err
 	}
 	return body.reservation, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/bounded"
 )
 
 // Request bodies do not use encoding/json. It replaces invalid UTF-8 and lone surrogates,
@@ -24,7 +25,19 @@ var (
 )
 
 func decodeStrictJSON(body []byte, value any) error {
-	return json.Unmarshal(bytes.TrimPrefix(body, byteOrderMark), value, strictOptions)
+	body = bytes.TrimPrefix(body, byteOrderMark)
+	if len(body) > bounded.MaxJSONTokenBytes { // a shorter body cannot cost much, so most saves are scanned only once
+		if err := bounded.CheckJSON(body, "content", "content_base64"); err != nil {
+			return apierror.New(apierror.LimitExceeded, "%v", err)
+		}
+	}
+	err := json.Unmarshal(body, value, strictOptions)
+	if coded, isCoded := errors.AsType[*apierror.Error](err); isCoded {
+		return coded
+	} else if err != nil {
+		return apierror.New(apierror.InvalidArgument, "malformed JSON body: %.300s", err)
+	}
+	return nil
 }
 
 type jsonChange struct {
@@ -104,13 +117,17 @@ func (b *jsonBase64) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return err
 	}
 	encoded, encoding := quoted[1:len(quoted)-1], base64.RawStdEncoding
+	var output []byte
 	if bytes.IndexByte(quoted, '\\') >= 0 {
 		encoded = unquoteToNewSlice(quoted)
+		output = encoded[:0] // the decoder writes only where it has read
+	} else {
+		output = make([]byte, 0, encoding.DecodedLen(len(encoded)))
 	}
 	if bytes.IndexByte(encoded, '-') >= 0 || bytes.IndexByte(encoded, '_') >= 0 {
 		encoding = base64.RawURLEncoding
 	}
-	b.data, b.err = encoding.AppendDecode(make([]byte, 0, encoding.DecodedLen(len(encoded))), bytes.TrimRight(encoded, "=\r\n"))
+	b.data, b.err = encoding.AppendDecode(output, bytes.TrimRight(encoded, "=\r\n"))
 	return nil
 }
 
@@ -133,7 +150,7 @@ func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	} else if token.Kind() != '[' {
 		return errors.New("expected an array")
 	}
-	for decoder.PeekKind() != ']' {
+	for pathBytes := 0; decoder.PeekKind() != ']'; {
 		form := jsonFile{Content: jsonContent{buffer: f.buffer}}
 		if err := json.UnmarshalDecode(decoder, &form); err != nil {
 			return err
@@ -144,6 +161,10 @@ func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		file, err := form.decodeFile()
 		if err != nil {
 			return apierror.New(apierror.InvalidArgument, "files[%d]: %v", len(f.files), err)
+		}
+		pathBytes += len(file.Path)
+		if err := change.CheckLimit("total path length in bytes", pathBytes, change.MaxTotalPathBytes); err != nil {
+			return err
 		}
 		f.files, f.buffer = append(f.files, file), form.Content.buffer
 	}
@@ -198,10 +219,7 @@ func (f *jsonFile) decodeFile() (file save.File, err error) {
 func decodeChange(body, buffer []byte) (epoch uint64, request save.Request, err error) {
 	form := jsonChange{Files: jsonFiles{buffer: buffer}}
 	if err := decodeStrictJSON(body, &form); err != nil {
-		if coded, ok := errors.AsType[*apierror.Error](err); ok {
-			return 0, request, coded
-		}
-		return 0, request, apierror.New(apierror.InvalidArgument, "malformed change: %.300s", err)
+		return 0, request, err
 	}
 	message, err := selectBytes("message", form.Message, form.MessageBase64)
 	if err != nil {
