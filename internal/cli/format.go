@@ -2,23 +2,13 @@ package cli
 
 import (
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
-// quoteText returns a path or a line of a message as it is, or as a Go string
-// literal if it could move the cursor, hide text or pass for several lines.
-func quoteText(text string) string {
-	isUnprintable := func(r rune) bool { return !strconv.IsPrint(r) }
-	if !utf8.ValidString(text) || strings.HasPrefix(text, `"`) || strings.ContainsFunc(text, isUnprintable) {
-		return strconv.Quote(text)
-	}
-	return text
-}
+var quoteText = change.QuoteText
 
 // formatConflict describes one cause of a lost change, on one line.
 func formatConflict(conflict change.Conflict) string {

@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
@@ -28,12 +30,11 @@ func newMCPCommand() *cobra.Command {
 		if err := change.ValidateAgentName(name); err != nil {
 			return err
 		}
-		store, err := flags.dialClient(command.Context(), client.Config{})
-		if err != nil {
+		if _, err := flags.getConfig(); err != nil {
 			return err
 		}
-		defer store.Close()
-		if err := mcpserver.Serve(command.Context(), store, name, command.InOrStdin(), command.OutOrStdout()); command.Context().Err() == nil {
+		dial := func(ctx context.Context) (*client.Client, error) { return flags.dialClient(ctx, client.Config{}) }
+		if err := mcpserver.Serve(command.Context(), dial, name, command.InOrStdin(), command.OutOrStdout()); command.Context().Err() == nil {
 			return err
 		}
 		return nil

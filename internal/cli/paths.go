@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"strings"
 	"sync"
@@ -14,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
+	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
 
 // rootMarker makes a path relative to the root of the tree, as in git.
@@ -64,23 +64,11 @@ func resolveFilePath(argument string) (string, error) {
 	return path, change.ValidatePath(path)
 }
 
-var errWrongKind = errors.New("wrong kind of path")
+const kindFile, kindDirectory = pathkind.File, pathkind.Directory
 
-type pathKind string
+var checkPathKind = pathkind.Check
 
-const (
-	kindFile      pathKind = "file"
-	kindDirectory pathKind = "directory"
-)
-
-// treeSnapshot is the part of client.Snapshot that checkPathKind needs.
-type treeSnapshot interface {
-	Position() uint64
-	StatFile(ctx context.Context, path string) (change.Entry, error)
-	ListFiles(ctx context.Context, prefix string) iter.Seq2[change.Entry, error]
-}
-
-// readerSnapshot is the treeSnapshot of a read command.
+// readerSnapshot is the pathkind.Tree of a read command.
 type readerSnapshot struct {
 	reader   *reader.Reader
 	position uint64
@@ -96,28 +84,8 @@ func (s readerSnapshot) ListFiles(ctx context.Context, prefix string) iter.Seq2[
 	return s.reader.ListFiles(ctx, s.position, prefix)
 }
 
-// checkPathKind returns an error unless path has the kind expected. For an absent path it matches client.ErrNotFound.
-func checkPathKind(ctx context.Context, tree treeSnapshot, path string, expected pathKind) error {
-	if path == "" {
-		return nil
-	}
-	actual := kindFile
-	_, err := tree.StatFile(ctx, path)
-	if errors.Is(err, client.ErrNotFound) {
-		actual = kindDirectory
-		err = fmt.Errorf("%w: there is no %s %s at position %d", client.ErrNotFound, expected, quoteText(path), tree.Position())
-		for _, err = range tree.ListFiles(ctx, path) {
-			break
-		}
-	}
-	if err == nil && actual != expected {
-		return fmt.Errorf("%w: %s is a %s at position %d, expected a %s", errWrongKind, quoteText(path), actual, tree.Position(), expected)
-	}
-	return err
-}
-
 // checkDirectory requires path to be a directory in one of two trees, and otherwise reports its state in the first.
-func checkDirectory(ctx context.Context, path string, first, second treeSnapshot) error {
+func checkDirectory(ctx context.Context, path string, first, second pathkind.Tree) error {
 	err := checkPathKind(ctx, first, path, kindDirectory)
 	if err != nil && checkPathKind(ctx, second, path, kindDirectory) == nil {
 		err = nil
@@ -127,7 +95,7 @@ func checkDirectory(ctx context.Context, path string, first, second treeSnapshot
 
 // warnAboutPath is for a query, whose empty result is correct even if checkPathKind fails.
 func warnAboutPath(command *cobra.Command, err error) error {
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, errWrongKind) {
+	if errors.Is(err, client.ErrNotFound) || errors.Is(err, pathkind.ErrWrongKind) {
 		command.PrintErrln("cutlog:", err)
 		return nil
 	}

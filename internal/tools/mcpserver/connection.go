@@ -4,79 +4,155 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"sync"
 
 	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"golang.org/x/sync/semaphore"
 )
 
-// maxLineBytes holds the largest change in base64.
-const maxLineBytes = 400 << 20
+// maxRunningCallCount bounds the calls without a response. They have at most maxLineBytes together, and further lines wait.
+const maxRunningCallCount = 64
 
-// connection is the SDK's connection behind a filter, because the SDK ends the session at the first line that it cannot decode.
-// It is also its own mcp.Transport.
+// connection is an mcp.Transport and its mcp.Connection. The SDK's own ends the session
+// at the first line that it cannot decode, and holds several copies of each request.
 type connection struct {
-	mcp.Connection
-	input  io.Reader
-	output *lineWriter
-	order  *saveOrder
-	// batchCallIDs holds the calls of batches that have no response yet. The SDK ends the session if a batch repeats one.
-	batchCallIDs sync.Map
+	input    io.Reader
+	messages chan jsonrpc.Message
+	// lifetime ends with Close, or with the error of input as its cause.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	memory   *semaphore.Weighted
+	// lastTicket belongs to the goroutine of readLines.
+	lastTicket *saveTicket
+
+	outputMutex sync.Mutex
+	output      io.Writer
+
+	mutex sync.Mutex
+	calls map[jsonrpc.ID]*call
 }
 
-// lineWriter lets the SDK and the filter share an output. Each Write is one line.
-type lineWriter struct {
-	mutex  sync.Mutex
-	output io.Writer
+// call is a request that has no response yet.
+type call struct {
+	// A handler does not get its request's ID, but it does get this address.
+	extra         mcp.RequestExtra
+	arguments     []byte
+	ticket        *saveTicket
+	reservedBytes int64
+	// batch is nil for a request that had its own line.
+	batch *batch
 }
 
-func (w *lineWriter) Write(line []byte) (int, error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.output.Write(line)
+type batch struct {
+	callCount int
+	responses [][]byte
 }
 
-func (*lineWriter) Close() error { return nil }
+func newConnection(input io.Reader, output io.Writer) *connection {
+	c := &connection{
+		input: input, output: output, messages: make(chan jsonrpc.Message),
+		memory: semaphore.NewWeighted(maxLineBytes), calls: map[jsonrpc.ID]*call{},
+	}
+	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	return c
+}
 
 // Connect implements mcp.Transport.
-func (c *connection) Connect(ctx context.Context) (_ mcp.Connection, err error) {
-	filtered, accepted := io.Pipe()
-	go func() { accepted.CloseWithError(c.filterLines(accepted)) }()
-	c.Connection, err = (&mcp.IOTransport{Reader: filtered, Writer: c.output, MaxLineLength: -1}).Connect(ctx)
-	return c, err
+func (c *connection) Connect(context.Context) (mcp.Connection, error) {
+	go func() { c.stop(c.readLines()) }()
+	return c, nil
+}
+
+// SessionID implements mcp.Connection.
+func (c *connection) SessionID() string { return "" }
+
+// Close implements mcp.Connection.
+func (c *connection) Close() error {
+	c.stop(io.EOF)
+	return nil
 }
 
 // Read implements mcp.Connection.
 func (c *connection) Read(ctx context.Context) (jsonrpc.Message, error) {
-	message, err := c.Connection.Read(ctx)
-	if request, isRequest := message.(*jsonrpc.Request); isRequest {
-		c.order.addRequest(request)
+	select {
+	case message := <-c.messages:
+		return message, nil
+	case <-c.lifetime.Done():
+		return nil, context.Cause(c.lifetime)
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return message, err
 }
 
 // Write implements mcp.Connection.
-func (c *connection) Write(ctx context.Context, message jsonrpc.Message) error {
-	if response, isResponse := message.(*jsonrpc.Response); isResponse {
-		c.order.removeRequest(response.ID)
-		c.batchCallIDs.Delete(response.ID)
+func (c *connection) Write(_ context.Context, message jsonrpc.Message) error {
+	response, isResponse := message.(*jsonrpc.Response)
+	if isResponse && response.Error != nil && len(response.Error.Error()) > maxErrorBytes { // the SDK repeats an unknown name
+		response.Error = &jsonrpc.Error{Code: jsonrpc.CodeInvalidRequest, Message: shortenError(response.Error).Error()}
 	}
-	return c.Connection.Write(ctx, message)
+	line, err := jsonrpc.EncodeMessage(message)
+	if err != nil {
+		return err
+	}
+	if isResponse {
+		var reservedBytes int64
+		line, reservedBytes = c.finishCall(response.ID, line)
+		defer c.memory.Release(reservedBytes) // a host that does not read must not pile up responses
+	}
+	return c.writeLine(line)
 }
 
-func (c *connection) filterLines(accepted io.Writer) error {
+// finishCall returns the line to write, which is nil while other calls of the batch are running.
+func (c *connection) finishCall(id jsonrpc.ID, response []byte) (line []byte, reservedBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	finished, found := c.calls[id]
+	if !found {
+		return response, 0
+	}
+	delete(c.calls, id)
+	if finished.ticket.release(); finished.batch == nil {
+		return response, finished.reservedBytes
+	}
+	if finished.batch.responses = append(finished.batch.responses, response); len(finished.batch.responses) == finished.batch.callCount {
+		line = fmt.Appendf(nil, "[%s]", bytes.Join(finished.batch.responses, []byte(",")))
+	}
+	return line, finished.reservedBytes
+}
+
+func (c *connection) writeLine(line []byte) (err error) {
+	c.outputMutex.Lock()
+	defer c.outputMutex.Unlock()
+	if line != nil {
+		_, err = c.output.Write(append(line, '\n'))
+	}
+	return err
+}
+
+// takeArguments returns the tool arguments of a running call, which it no longer keeps, and its ticket.
+func (c *connection) takeArguments(extra *mcp.RequestExtra) (arguments []byte, ticket *saveTicket) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, running := range c.calls {
+		if &running.extra == extra {
+			arguments, ticket, running.arguments = running.arguments, running.ticket, nil
+		}
+	}
+	return arguments, ticket
+}
+
+func (c *connection) readLines() error {
 	for input := bufio.NewReaderSize(c.input, 64<<10); ; {
 		line, readError := readLine(input)
 		var err error
 		if len(line) > maxLineBytes {
-			err = c.refuseLine(line, jsonrpc.CodeInvalidRequest, fmt.Errorf("it has more than %d bytes", maxLineBytes))
+			err = c.writeLine(encodeRefusal(line, fmt.Errorf("it has more than %d bytes", maxLineBytes)))
 		} else if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) > 0 {
-			err = c.filterLine(accepted, line)
+			err = c.acceptLine(line)
 		}
 		if err != nil {
 			return err
@@ -86,77 +162,62 @@ func (c *connection) filterLines(accepted io.Writer) error {
 	}
 }
 
-// readLine discards the rest of a line once it has more than maxLineBytes.
-func readLine(input *bufio.Reader) (line []byte, _ error) {
-	for {
-		part, err := input.ReadSlice('\n')
-		if len(line) <= maxLineBytes {
-			line = append(line, part...)
-		}
-		if !errors.Is(err, bufio.ErrBufferFull) {
-			return line, err
-		}
+func (c *connection) acceptLine(line []byte) error {
+	messages, err := parseLine(line)
+	var callCount int
+	if err == nil {
+		callCount, err = c.countNewCalls(messages)
 	}
-}
-
-func (c *connection) filterLine(accepted io.Writer, line []byte) error {
-	messages := []json.RawMessage{nil}
-	var target any = &messages[0]
-	if line[0] == '[' {
-		target = &messages
+	if err != nil {
+		return c.writeLine(encodeRefusal(line, err))
 	}
-	if err := json.Unmarshal(line, target); err != nil {
-		return c.refuseLine(line, jsonrpc.CodeParseError, err)
-	} else if len(messages) == 0 {
-		return c.refuseLine(line, jsonrpc.CodeInvalidRequest, errors.New("it is an empty batch"))
+	var group *batch
+	if isBatch(line) {
+		group = &batch{callCount: callCount}
 	}
-	// The SDK would wait for a response to a notification in a batch, so only the calls stay together.
-	var lines, batch [][]byte
-	callIDs := map[jsonrpc.ID]bool{}
-	for _, encoded := range messages {
-		message, err := jsonrpc.DecodeMessage(encoded)
-		switch request, isRequest := message.(*jsonrpc.Request); {
-		case err != nil:
-			return c.refuseLine(line, jsonrpc.CodeInvalidRequest, err)
-		case line[0] != '[' || !isRequest || !request.IsCall():
-			lines = append(lines, encoded)
-		case callIDs[request.ID]:
-			return c.refuseLine(line, jsonrpc.CodeInvalidRequest, errors.New("two requests of the batch have the same id"))
-		default:
-			if _, isRunning := c.batchCallIDs.Load(request.ID); isRunning {
-				return c.refuseLine(line, jsonrpc.CodeInvalidRequest, fmt.Errorf("a running batch has the id %v", request.ID.Raw()))
+	for _, accepted := range messages {
+		if request, isRequest := accepted.Message.(*jsonrpc.Request); isRequest && request.IsCall() {
+			started := &call{arguments: accepted.arguments, batch: group}
+			started.reservedBytes = int64(max(accepted.byteCount, maxLineBytes/maxRunningCallCount))
+			if err := c.startCall(request, started); err != nil {
+				return err
 			}
-			batch, callIDs[request.ID] = append(batch, encoded), true
 		}
-	}
-	for id := range callIDs {
-		c.batchCallIDs.Store(id, true)
-	}
-	if batch != nil {
-		lines = append(lines, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
-	}
-	for _, line := range lines {
-		if _, err := accepted.Write(append(line, '\n')); err != nil {
-			return err
+		select {
+		case c.messages <- accepted.Message:
+		case <-c.lifetime.Done():
+			return io.EOF
 		}
 	}
 	return nil
 }
 
-// A host waits for ever unless the error has its request's ID. These find one before or after the parameters.
-const idPattern = `"id"\s*:\s*(-?[1-9]\d*|0|"[\w.:-]*")`
-
-var leadingID, trailingID = regexp.MustCompile(`^\{[^{}]*?` + idPattern), regexp.MustCompile(`,\s*` + idPattern + `[^{}]*\}$`)
-
-func (c *connection) refuseLine(line []byte, code int, cause error) error {
-	const searchedBytes = 512
-	id := []byte("null")
-	if match := leadingID.FindSubmatch(line[:min(len(line), searchedBytes)]); match != nil {
-		id = match[1]
-	} else if match := trailingID.FindSubmatch(line[max(len(line)-searchedBytes, 0):]); match != nil {
-		id = match[1]
+// countNewCalls refuses an ID that is in use, to which the SDK would not respond.
+func (c *connection) countNewCalls(messages []message) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	ids := map[jsonrpc.ID]bool{}
+	for _, accepted := range messages {
+		if request, isRequest := accepted.Message.(*jsonrpc.Request); isRequest && request.IsCall() {
+			if ids[request.ID] || c.calls[request.ID] != nil {
+				return 0, errors.New("a request without a response has the same id")
+			}
+			ids[request.ID] = true
+		}
 	}
-	return json.NewEncoder(c.output).Encode(map[string]any{"jsonrpc": "2.0", "id": json.RawMessage(id), "error": map[string]any{
-		"code": code, "message": fmt.Sprintf("nothing was done, because the line is no valid request: %.256s", cause),
-	}})
+	return len(ids), nil
+}
+
+func (c *connection) startCall(request *jsonrpc.Request, started *call) error {
+	if err := c.memory.Acquire(c.lifetime, started.reservedBytes); err != nil {
+		return err
+	}
+	if isSaveRequest(request) {
+		c.lastTicket = newSaveTicket(c.lastTicket)
+		started.ticket = c.lastTicket
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	request.Extra, c.calls[request.ID] = &started.extra, started
+	return nil
 }

@@ -4,18 +4,26 @@ import (
 	"context"
 	"testing"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
+func newConnectedTools(store *client.Client) *tools {
+	connected := newTools(nil, "model")
+	connected.store = store
+	return connected
+}
+
+func newCreation(path string) fileInputs {
+	return fileInputs{{Op: "put", Path: pathArgument(path), BaseVersion: new(uint64), Content: new("locked")}}
+}
+
 func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	c, ctx := testcluster.Start(t, "--sequencers", "1"), testcluster.NewContext(t)
 	store, setBlocked := c.DialThroughProxy()
-	server := &tools{store: store, agentName: "model"}
-	server.continuations, _ = lru.New[continuation, continuedPosition](maxContinuationCount) // fails only for a size below 1
+	server := newConnectedTools(store)
 	_, err := server.getAgent(ctx)
 	require.NoError(t, err)
 	// Any message could tell the server of the fence, and it would then refuse the save instead of timing out.
@@ -27,14 +35,14 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 
 	cancelled, cancel := context.WithCancel(ctx)
 	cancel()
-	_, err = server.saveChange(cancelled, saveChangeInput{Files: []fileInput{{Op: "put", Path: "lock", Content: new("locked")}}})
+	_, err = server.saveChange(cancelled, saveChangeInput{Files: newCreation("lock")})
 	require.ErrorContains(t, err, `get_outcome with agent "model", epoch 1 and sequence 1`)
 	setBlocked(false)
 	_, err = server.getOutcome(ctx, getOutcomeInput{Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)
 
 	for _, path := range []string{"refused", "accepted"} {
-		_, err = server.saveChange(ctx, saveChangeInput{Files: []fileInput{{Op: "put", Path: path, Content: new("")}}})
+		_, err = server.saveChange(ctx, saveChangeInput{Files: newCreation(path)})
 		require.Equal(t, path == "refused", err != nil, err)
 		fenced, _ := server.unresolvedSaves.Load(uint64(1))
 		if path == "refused" {
@@ -44,15 +52,14 @@ func TestOutcomeOfTimedOutSaveIsNotThatOfAnotherWriter(t *testing.T) {
 	_, err = server.getOutcome(ctx, getOutcomeInput{Sequence: 2})
 	require.NoError(t, err, "the server's own later save has the sequence")
 
-	restarted := &tools{store: c.Dial(), agentName: "model"}
-	restarted.continuations, _ = lru.New[continuation, continuedPosition](maxContinuationCount) // fails only for a size below 1
+	restarted := newConnectedTools(c.Dial())
 	_, err = restarted.getOutcome(ctx, getOutcomeInput{Agent: "model", Epoch: 1, Sequence: 1})
 	require.ErrorIs(t, err, client.ErrFenced)
 }
 
 func TestOutcomeOfOwnAcknowledgedSaveIsQueriedInItsEpoch(t *testing.T) {
 	c, ctx := testcluster.Start(t, "--sequencers", "1"), testcluster.NewContext(t)
-	server := &tools{store: c.Dial(), agentName: "model"}
+	server := newConnectedTools(c.Dial())
 	var saves []*client.Pending
 	for range 2 {
 		agent, err := server.store.OpenAgent(ctx, "model")

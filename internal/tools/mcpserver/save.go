@@ -12,8 +12,8 @@ import (
 )
 
 type saveChangeInput struct {
-	Message string      `json:"message,omitempty"`
-	Files   []fileInput `json:"files"`
+	Message string     `json:"message,omitempty"`
+	Files   fileInputs `json:"files" jsonschema:"several edits of one file apply in order, and have the same base_version"`
 }
 
 func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
@@ -28,7 +28,11 @@ func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
 
 func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, error) {
 	defer t.dropHistoricalContinuations()
-	operations, err := buildOperations(ctx, input.Files, t.buildOperation)
+	files, err := groupFiles(input.Files)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was saved: %w", err)
+	}
+	operations, err := buildOperations(ctx, files, t.buildOperation)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was saved: %w", err)
 	}
@@ -56,7 +60,7 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 	} else if err != nil {
 		return nil, t.reportRefusal(agent, err)
 	}
-	return newReceiptPage(receipt, 0), nil
+	return newReceiptPage(receipt, 0, maxPageBytes), nil
 }
 
 // reportRefusal lets the next save open the agent again if another writer has fenced it.
@@ -68,17 +72,18 @@ func (t *tools) reportRefusal(agent *client.Agent, refusal error) error {
 	return fmt.Errorf("nothing was saved, because another writer opened agent %s; save the change again: %w", t.agentName, refusal)
 }
 
-// receiptPage is a receipt with at most defaultItemCount of its conflicts.
+// receiptPage is a receipt with one page of its conflicts.
 type receiptPage struct {
 	change.JSONReceipt
 	ConflictCount uint64 `json:"conflict_count,omitempty"`
 	NextOffset    uint64 `json:"next_offset,omitempty"`
 }
 
-func newReceiptPage(receipt client.Receipt, offset uint64) receiptPage {
+func newReceiptPage(receipt client.Receipt, offset uint64, maxBytes int) receiptPage {
 	page, conflictCount := receiptPage{JSONReceipt: change.NewJSONReceipt(receipt)}, uint64(len(receipt.Conflicts))
-	if page.Conflicts = page.Conflicts[offset:]; len(page.Conflicts) > defaultItemCount {
-		page.Conflicts, page.ConflictCount, page.NextOffset = page.Conflicts[:defaultItemCount], conflictCount, offset+defaultItemCount
+	page.Conflicts = takeItems(page.Conflicts[offset:], 0, maxBytes)
+	if end := offset + uint64(len(page.Conflicts)); end < conflictCount {
+		page.ConflictCount, page.NextOffset = conflictCount, end
 	}
 	return page
 }
@@ -110,10 +115,8 @@ func (t *tools) getOutcome(ctx context.Context, input getOutcomeInput) (any, err
 	if isUnresolved && receipt.Position != 0 {
 		t.unresolvedSaves.CompareAndDelete(input.Sequence, own)
 	}
-	if err != nil {
+	if err = cmp.Or(err, checkOffset("offset", input.Offset, len(receipt.Conflicts), "conflicts")); err != nil {
 		return nil, err
-	} else if input.Offset > uint64(len(receipt.Conflicts)) {
-		return nil, apierror.New(apierror.InvalidArgument, "offset is %d, but there are %d conflicts", input.Offset, len(receipt.Conflicts))
 	}
-	return newReceiptPage(receipt, input.Offset), nil
+	return newReceiptPage(receipt, input.Offset, maxPageBytes), nil
 }

@@ -28,6 +28,7 @@ func TestSavesKeepTheFormatOrAreRefused(t *testing.T) {
 		return fmt.Sprintf(`"op":"edit","old_text":%q,"new_text":%q`, oldText, newText)
 	}
 	formatPut := func(content string) string { return fmt.Sprintf(`"op":"put","content":%q`, content) }
+	const replaceAll, nextFile = `,"replace_all":true`, "<next file>"
 	for name, test := range map[string]struct {
 		base, fields, expected, refusal string
 		mode                            client.Mode
@@ -74,6 +75,20 @@ func TestSavesKeepTheFormatOrAreRefused(t *testing.T) {
 		"mark inside new_text": {base: "\ufeffa\n", fields: formatEdit("a", "'\ufeff'"), expected: "\ufeff'\ufeff'\n"},
 		"edit of UTF-16":       {base: "a\x00b\x00", fields: formatEdit("a", "cd"), refusal: "UTF-16"},
 
+		"empty unused arguments": {base: "a\n", fields: formatEdit("a", "b") + `,"content":"","content_base64":"","mode":""`, expected: "b\n"},
+		"empty text and base64":  {base: "a\n", fields: formatPut("") + `,"content_base64":"Ygo=","old_text":""`, expected: "b\n"},
+		"empty put with an edit": {base: "a\n", fields: formatPut("") + `,"new_text":"b"`, refusal: "new_text"},
+		"null new_text":          {base: "a\n", fields: `"op":"edit","old_text":"a","new_text":null`, refusal: "new_text"},
+		"put with replace_all":   {base: "a\n", fields: formatPut("b") + replaceAll, refusal: "replace_all"},
+		"replace all":            {base: "aaaaa a\n", fields: formatEdit("aa", "aab") + replaceAll, expected: "aabaaba a\n"},
+		"replace none":           {base: "a\n", fields: formatEdit("b", "c") + replaceAll, refusal: "occurs 0 times"},
+		"replace all in mixed":   {base: "a\na\r\n", fields: formatEdit("a", "x\ny") + replaceAll, expected: "x\ny\nx\r\ny\r\n"},
+		"replace all after mark": {base: "\ufeffa a\n", fields: formatEdit("a", "b") + replaceAll, expected: "\ufeffb b\n"},
+		"two edits":              {base: "a b\n", fields: formatEdit("a", "c") + nextFile + formatEdit("c b", "d"), expected: "d\n"},
+		"two edits that swap":    {base: "a b\n", fields: formatEdit("a", "b") + nextFile + formatEdit("b", "a"), refusal: "edit 2 of 2"},
+		"edit and delete":        {base: "a\n", fields: formatEdit("a", "b") + nextFile + `"op":"delete"`, refusal: "appears twice"},
+		"edits with two modes":   {base: "a\n", fields: formatEdit("a", "b") + `,"mode":"executable"` + nextFile + formatEdit("b", "c"), refusal: "mode"}, //nolint:lll // a table row
+
 		"put over a symlink": {base: "a", mode: client.ModeSymlink, fields: formatPut("text"), refusal: "symlink"},
 		"edit of a symlink":  {base: "a", mode: client.ModeSymlink, fields: formatEdit("a", "b"), refusal: "symlink"},
 		"new target":         {base: "a", mode: client.ModeSymlink, fields: formatPut("b") + `,"mode":"symlink"`, expected: "b"},
@@ -86,7 +101,8 @@ func TestSavesKeepTheFormatOrAreRefused(t *testing.T) {
 			require.NoError(t, err)
 			receipt, err := pending.WaitForOutcome(ctx)
 			require.NoError(t, err)
-			arguments := fmt.Sprintf(`{"files":[{"path":%q,"base_version":%d,%s}]}`, name, receipt.Position, test.fields)
+			start := fmt.Sprintf(`{"path":%q,"base_version":%d,`, name, receipt.Position)
+			arguments := `{"files":[` + start + strings.ReplaceAll(test.fields, nextFile, "},"+start) + `}]}`
 			result, err := session.CallTool(ctx, &mcp.CallToolParams{Name: "save_change", Arguments: json.RawMessage(arguments)})
 			require.NoError(t, err)
 			text := result.Content[0].(*mcp.TextContent).Text

@@ -50,9 +50,9 @@ func TestACodingAgentReadsEditsAndSeesConflicts(t *testing.T) {
 }
 
 func TestPagesDoNotSplitCharacters(t *testing.T) {
-	content, joined := strings.Repeat("€", maxTextBytes), ""
+	content, joined := strings.Repeat("€", maxPageBytes), ""
 	for offset, hasMore := uint64(0), true; hasMore; {
-		page, err := getPage([]byte(content), offset)
+		page, _, err := getPage([]byte(content), offset, maxPageBytes)
 		require.NoError(t, err)
 		joined += page["content"].(string)
 		offset, hasMore = page["next_offset"].(uint64)

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
@@ -15,6 +16,7 @@ import (
 
 const (
 	byteOrderMark = "\ufeff"
+	fileLimitName = "file size in bytes"
 	// maxCountedMatches bounds the search, which is quadratic in repetitive text.
 	maxCountedMatches = 100
 )
@@ -83,23 +85,33 @@ func replaceContent(base, content string) (string, error) {
 	return adaptLineEndings("content", content, findLineEndings(base))
 }
 
-// findOnlyMatch returns the range of base that equals oldText, apart from line endings. Overlapping matches count.
-func findOnlyMatch(base, oldText string) (start, end int, err error) {
-	text, pattern, matchCount := convertToLF(base), convertToLF(oldText), 0
+// textEdit replaces the only occurrence of oldText or, with replacesAll, each one from the start of the text.
+type textEdit struct {
+	oldText, newText string
+	replacesAll      bool
+}
+
+// checkMatchCount counts overlapping matches too.
+func (e textEdit) checkMatchCount(text, pattern string) error {
+	matchCount := 0
 	for offset := 0; matchCount < maxCountedMatches; matchCount++ {
 		index := strings.Index(text[offset:], pattern)
 		if index < 0 {
 			break
+		} else if offset += index + 1; e.replacesAll {
+			return nil
 		}
-		start, offset = offset+index, offset+index+1
 	}
-	if matchCount == maxCountedMatches {
-		return 0, 0, fmt.Errorf("old_text occurs %d times or more, expected once", matchCount)
-	} else if matchCount != 1 {
-		return 0, 0, fmt.Errorf("old_text occurs %d times, expected once", matchCount)
+	const advice = "expected once; include more of the text around it, or set replace_all"
+	switch matchCount {
+	case 0:
+		return errors.New("old_text occurs 0 times")
+	case 1:
+		return nil
+	case maxCountedMatches:
+		return fmt.Errorf("old_text occurs %d times or more, %s", matchCount, advice)
 	}
-	start = mapLFOffset(base, start)
-	return start, start + mapLFOffset(base[start:], len(pattern)), nil
+	return fmt.Errorf("old_text occurs %d times, %s", matchCount, advice)
 }
 
 // mapLFOffset maps an offset in convertToLF(text) to one in text.
@@ -113,27 +125,63 @@ func mapLFOffset(text string, lfOffset int) (offset int) {
 	return offset
 }
 
-// editContent replaces the only occurrence of oldText. newText gets the line endings of the lines that it touches.
-func editContent(base, oldText, newText string) (string, error) {
-	if err := checkEncoding("old_text or new_text", oldText+newText, base); err != nil {
+// editContent matches oldText apart from line endings. newText gets the line endings of the lines that it touches.
+func editContent(base string, edit textEdit) (string, error) {
+	text, pattern := convertToLF(base), convertToLF(edit.oldText)
+	if err := cmp.Or(checkEncoding("old_text or new_text", edit.oldText+edit.newText, base), edit.checkMatchCount(text, pattern)); err != nil {
 		return "", err
 	}
-	start, end, err := findOnlyMatch(base, oldText)
-	if err != nil {
-		return "", err
+	e := editor{base: base, edit: edit, endings: findLineEndings(base), isUTF8: utf8.ValidString(base)}
+	e.output.Grow(len(base) + len(edit.newText))
+	for {
+		before, after, found := strings.Cut(text, pattern)
+		if !found {
+			e.output.WriteString(base[e.copiedBytes:])
+			return e.output.String(), change.CheckLimit(fileLimitName, e.output.Len(), change.MaxFileBytes)
+		}
+		start := e.copiedBytes + mapLFOffset(base[e.copiedBytes:], len(before))
+		if err := e.replaceRange(start, start+mapLFOffset(base[start:], len(pattern))); err != nil {
+			return "", err
+		}
+		text = after
 	}
+}
+
+// editor replaces the matches of one edit, from the first to the last.
+type editor struct {
+	base    string
+	edit    textEdit
+	endings lineEndings
+	isUTF8  bool
+	// output replaces the first copiedBytes of base.
+	output      strings.Builder
+	copiedBytes int
+	// lineEnd is the offset of the LF after the last match, or the length of base. A long line is searched only once.
+	lineEnd int
+}
+
+// findTouchedEndings returns the endings of the lines of base[start:end], or else those of the file.
+func (e *editor) findTouchedEndings(start, end int) lineEndings {
+	if e.lineEnd < end {
+		line, _, _ := strings.Cut(e.base[end:], "\n")
+		e.lineEnd = end + len(line)
+	}
+	endings := findLineEndings(e.base[start:end])
+	if e.base[end-1] != '\n' && e.lineEnd < len(e.base) {
+		endings |= findLineEndings(e.base[e.lineEnd-1 : e.lineEnd+1])
+	}
+	return cmp.Or(endings, e.endings)
+}
+
+func (e *editor) replaceRange(start, end int) error {
+	base := e.base
 	// In Shift-JIS, GBK and Big5, the second byte of a character can be that of '@' or a later ASCII character.
-	if start > 0 && base[start-1] >= utf8.RuneSelf && base[start] >= '@' && !utf8.ValidString(base) {
-		return "", newFormatError("old_text may begin inside a character, because the file is not UTF-8")
+	if start > 0 && base[start-1] >= utf8.RuneSelf && base[start] >= '@' && !e.isUTF8 {
+		return newFormatError("old_text may begin inside a character, because the file is not UTF-8")
 	}
-	firstLineStart, lastLineEnd := strings.LastIndexByte(base[:start], '\n')+1, end+max(strings.IndexByte(base[end-1:], '\n'), 0)
-	endings := findLineEndings(base[firstLineStart:lastLineEnd])
-	if endings == 0 {
-		endings = findLineEndings(base)
-	}
-	replacement, err := adaptLineEndings("new_text", newText, endings)
+	replacement, err := adaptLineEndings("new_text", e.edit.newText, e.findTouchedEndings(start, end))
 	if err != nil {
-		return "", err
+		return err
 	}
 	if hasMark := strings.HasPrefix(base, byteOrderMark); hasMark && start <= len(byteOrderMark) {
 		// The model has copied the mark with the first line, which it may have moved down.
@@ -142,13 +190,16 @@ func editContent(base, oldText, newText string) (string, error) {
 		}
 		start, replacement = len(byteOrderMark), strings.TrimPrefix(replacement, byteOrderMark)
 	} else if start == 0 && strings.HasPrefix(replacement, byteOrderMark) {
-		return "", newFormatError("new_text would add a byte order mark")
+		return newFormatError("new_text would add a byte order mark")
 	}
-	if replacement == base[start:end] && oldText != newText {
-		return "", newFormatError("old_text and new_text differ only in line endings or the byte order mark, which an edit keeps")
+	if replacement == base[start:end] && e.edit.oldText != e.edit.newText {
+		return newFormatError("old_text and new_text differ only in line endings or the byte order mark, which an edit keeps")
 	}
-	if strings.HasSuffix(cmp.Or(replacement, base[:start]), "\r") && strings.HasPrefix(convertToLF(base[end:min(end+2, len(base))]), "\n") {
-		return "", errors.New("the edit would leave a CR before the end of a line, which changes its ending")
+	e.output.WriteString(base[e.copiedBytes:start])
+	e.output.WriteString(replacement)
+	e.copiedBytes = end
+	if strings.HasSuffix(e.output.String(), "\r") && strings.HasPrefix(convertToLF(base[end:min(end+2, len(base))]), "\n") {
+		return errors.New("the edit would leave a CR before the end of a line, which changes its ending")
 	}
-	return base[:start] + replacement + base[end:], nil
+	return change.CheckLimit(fileLimitName, e.output.Len(), change.MaxFileBytes)
 }
