@@ -72,11 +72,22 @@ func TestRevertUndoesARenameToUndecodableContent(t *testing.T) {
 	deletion := change.Operation{Kind: change.Delete, Path: "old", BaseVersion: f.putFile(agent, "old", []byte(originalText), 0)}
 	rename.Operations = append(rename.Operations, deletion)
 	other := testcluster.NewStoredPut("other", 0, wrongPart.Data, wrongPart)
-	// Only a later edit makes a revert look for renames.
 	f.putFile(agent, "other", []byte("later edit"), f.SaveStored("broken", rename, other))
-	result := f.Invoke(testcluster.Invocation{Arguments: []string{"revert", "--agent", "broken", "--since", "0"}})
-	require.NotContains(t, result.Stderr, "does not decode")
+	f.Run("revert", "--agent", "broken", "--since", "0", "--exclude", "other")
 	f.requireContent(f.uncached, "old", []byte(originalText))
+}
+
+func TestRevertNeitherMergesNorRestoresAnUndecodableVersion(t *testing.T) {
+	f := startFixture(t)
+	agent := f.openAgent(f.uncached, "correct")
+	f.putFile(agent, "z", []byte("repaired"), f.saveFalseCopy("z", f.putFile(agent, "z", []byte("first"), 0)))
+	for commandLine, expected := range map[string]string{"revert 2": "unmergeable", "revert 3 --force": "unsavable"} {
+		result := f.Invoke(testcluster.Invocation{Arguments: strings.Fields(commandLine + " --json")})
+		require.Equal(t, 3, result.ExitCode, result.Stderr)
+		require.Contains(t, result.Stdout, expected)
+	}
+	f.Run("revert", "2", "--force")
+	f.requireContent(f.uncached, "z", []byte("first"))
 }
 
 func TestMCPPutRepairsAnUndecodableFile(t *testing.T) {

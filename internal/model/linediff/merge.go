@@ -42,22 +42,59 @@ func (s *mergeSide) consumeEdit(end *int) bool {
 	return true
 }
 
+// Resolution says what a merge writes for a conflict.
+type Resolution uint8
+
+// The resolutions. KeepOurs and KeepTheirs are like git's options of those names.
+const (
+	writeMarkers Resolution = iota
+	keepBoth
+	KeepOurs
+	KeepTheirs
+)
+
+// Result is the outcome of a merge.
+type Result struct {
+	Content       []byte
+	ConflictCount int
+	// CommonDeletionCount is the number of regions in which both sides removed or replaced lines in the same way.
+	CommonDeletionCount int
+}
+
 // MergeTexts combines the edits from base to ours and from base to theirs. As in git,
 // different edits that overlap or touch conflict, and appear between markers with the two labels.
 func MergeTexts(base, ours, theirs []byte, oursLabel, theirsLabel string) (merged []byte, conflictCount int) {
-	return mergeTexts(base, ours, theirs, mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel})
+	result := mergeTexts(base, ours, theirs, mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel})
+	return result.Content, result.ConflictCount
 }
 
 // MergeUnion is MergeTexts, but keeps the lines of both sides of a conflict without markers, like git's union driver.
 func MergeUnion(base, ours, theirs []byte) []byte {
-	merged, _ := mergeTexts(base, ours, theirs, mergeOutput{isUnion: true})
-	return merged
+	return MergeAndResolve(base, ours, theirs, keepBoth).Content
 }
 
-func mergeTexts(base, ours, theirs []byte, output mergeOutput) (merged []byte, conflictCount int) {
+// MergeAndResolve is MergeTexts, but settles each conflict by resolution. It still counts them.
+func MergeAndResolve(base, ours, theirs []byte, resolution Resolution) Result {
+	return mergeTexts(base, ours, theirs, mergeOutput{resolution: resolution})
+}
+
+// MarkDifferences returns the lines that ours and theirs share, with each difference as a conflict between markers.
+func MarkDifferences(ours, theirs []byte, oursLabel, theirsLabel string) []byte {
+	output := mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel, newline: detectNewline(ours)}
+	oursLines, theirsLines, end := SplitLines(ours), SplitLines(theirs), 0
+	for _, edit := range ComputeEdits(oursLines, theirsLines) {
+		output.writeLines(oursLines[end:edit.OldStart])
+		output.writeConflict(oursLines[edit.OldStart:edit.OldEnd], theirsLines[edit.NewStart:edit.NewEnd])
+		end = edit.OldEnd
+	}
+	output.writeLines(oursLines[end:])
+	return output.Content
+}
+
+func mergeTexts(base, ours, theirs []byte, output mergeOutput) Result {
 	baseLines := SplitLines(base)
 	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
-	output.newline = detectNewline(ours)
+	output.newline, output.Content = detectNewline(ours), make([]byte, 0, max(len(ours), len(theirs)))
 	end := 0
 	for len(oursSide.edits)+len(theirsSide.edits) > 0 {
 		start := min(oursSide.getNextStart(len(baseLines)), theirsSide.getNextStart(len(baseLines)))
@@ -71,7 +108,7 @@ func mergeTexts(base, ours, theirs []byte, output mergeOutput) (merged []byte, c
 			theirsSide.lines[theirsStart:end+theirsSide.lineOffset])
 	}
 	output.writeLines(baseLines[end:])
-	return output.content, output.conflictCount
+	return output.Result
 }
 
 // HasConflictMarkers reports whether a line of content opens or closes a conflict.
@@ -93,14 +130,13 @@ func detectNewline(content []byte) string {
 
 type mergeOutput struct {
 	oursLabel, theirsLabel, newline string
-	isUnion                         bool
-	content                         []byte
-	conflictCount                   int
+	resolution                      Resolution
+	Result
 }
 
 func (o *mergeOutput) writeLines(lines []string) {
 	for _, line := range lines {
-		o.content = append(o.content, line...)
+		o.Content = append(o.Content, line...)
 	}
 }
 
@@ -108,10 +144,23 @@ func (o *mergeOutput) writeRegion(base, ours, theirs []string) {
 	switch {
 	case slices.Equal(ours, base):
 		o.writeLines(theirs)
-	case slices.Equal(theirs, base), slices.Equal(ours, theirs):
+	case slices.Equal(theirs, base):
 		o.writeLines(ours)
+	case slices.Equal(ours, theirs):
+		o.writeLines(ours)
+		if len(base) > 0 {
+			o.CommonDeletionCount++
+		}
 	default:
-		o.writeConflict(ours, theirs)
+		o.ConflictCount++
+		switch o.resolution {
+		case KeepOurs:
+			o.writeLines(ours)
+		case KeepTheirs:
+			o.writeLines(theirs)
+		default:
+			o.writeConflict(ours, theirs)
+		}
 	}
 }
 
@@ -126,22 +175,21 @@ func (o *mergeOutput) writeConflict(ours, theirs []string) {
 		oursEnd, theirsEnd = oursEnd-1, theirsEnd-1
 	}
 	o.writeConflictSide(oursMarker+o.oursLabel, ours[:oursEnd])
-	if o.isUnion {
+	if o.resolution == keepBoth {
 		o.writeLines(theirs[:theirsEnd])
 	} else {
 		o.writeConflictSide(separatorMarker, theirs[:theirsEnd])
 		o.writeConflictSide(theirsMarker+o.theirsLabel, nil)
 	}
 	o.writeLines(ours[oursEnd:])
-	o.conflictCount++
 }
 
 func (o *mergeOutput) writeConflictSide(marker string, lines []string) {
-	if !o.isUnion {
-		o.content = append(o.content, marker+o.newline...)
+	if o.resolution == writeMarkers {
+		o.Content = append(o.Content, marker+o.newline...)
 	}
 	o.writeLines(lines)
 	if len(lines) > 0 && !strings.HasSuffix(lines[len(lines)-1], "\n") {
-		o.content = append(o.content, o.newline...)
+		o.Content = append(o.Content, o.newline...)
 	}
 }

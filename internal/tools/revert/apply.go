@@ -11,107 +11,165 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
 
-// Apply saves the plan's restorations, as one change if the limits allow, and returns the
-// positions of the applied changes. A file that loses a conflict moves to LaterEdits, with its group.
-func (p *Plan) Apply(ctx context.Context, store *client.Client, agent *client.Agent, message string) (positions []uint64, err error) {
-	pending := slices.Clone(p.Restorations)
-	if countWithinLimits(pending) < len(pending) {
-		if err := p.loadGroups(ctx, store); err != nil {
-			return nil, err
-		}
-		p.joinPossibleMoves()
-		p.sortByGroup(pending)
+// maxAttemptCount is how often a change may lose before the files that made it lose get ReasonContended.
+const maxAttemptCount = 100
+
+// Save saves the plan, as one change if the limits allow. It merges again the files that other agents save meanwhile, and
+// stops if the plan is then refused. Afterwards, also after an error, File.SavedAt tells what was saved.
+func (p *Plan) Save(ctx context.Context, message string) error {
+	if p.IsRefused() || len(p.listPendingFiles()) == 0 {
+		return nil
 	}
-	for len(pending) > 0 {
-		count := p.countNextChange(pending)
-		operations, err := BuildOperations(ctx, store, pending[:count])
-		if err != nil {
-			return positions, err
+	agent, err := p.openSaver(ctx)
+	if err != nil {
+		return err
+	}
+	for attemptCount := 1; !p.IsRefused(); attemptCount++ {
+		files := selectNextChange(p.listPendingFiles())
+		if len(files) == 0 {
+			break
 		}
-		receipt, err := saveretry.SaveChange(ctx, agent, client.Change{Message: message, Files: operations})
+		operations, err := buildOperations(ctx, p.store, files)
+		if err != nil {
+			return err
+		}
+		receipt, err := saveretry.SaveChange(ctx, agent, client.Change{Message: p.selection.scope.appendTrailer(message), Files: operations})
 		switch {
 		case err != nil:
-			return positions, err
+			return err
 		case receipt.Status == client.StatusApplied:
-			positions, pending = append(positions, receipt.Position), pending[count:]
+			for _, file := range files {
+				file.SavedAt = receipt.Position
+			}
+			p.tree, attemptCount = p.store.NewSnapshot(receipt.Position), 0
+			continue
 		case len(receipt.Conflicts) == 0:
-			return positions, fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
-		default:
-			if pending, err = p.excludeConflicts(ctx, store, pending, receipt.Conflicts); err != nil {
-				return positions, err
+			return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
+		case attemptCount >= maxAttemptCount:
+			p.markContended(receipt.Conflicts)
+		}
+		if err := p.mergeNewVersions(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openSaver fences a killed or concurrent revert. If that one's last change was published after the plan's tree, it builds the plan again.
+func (p *Plan) openSaver(ctx context.Context) (*client.Agent, error) {
+	agent, err := p.store.OpenAgent(ctx, p.options.Saver)
+	if err != nil || agent.NextSequence() == 1 {
+		return agent, err
+	}
+	last, err := p.store.WaitForOutcome(ctx, p.options.Saver, agent.NextSequence()-1)
+	if err != nil || last.Position <= p.tree.Position() {
+		return agent, err
+	}
+	rebuilt, err := BuildPlan(ctx, p.store, p.selection, last.Position, p.options)
+	if err == nil {
+		*p = *rebuilt
+	}
+	return agent, err
+}
+
+func (p *Plan) markContended(conflicts []client.Conflict) {
+	comparePath := func(file *File, path string) int { return cmp.Compare(file.Path, path) }
+	for _, conflict := range conflicts {
+		if index, isFound := slices.BinarySearchFunc(p.Files, conflict.Path, comparePath); isFound {
+			file := p.Files[index]
+			file.Conflict, file.OtherAgent, file.OtherPosition = ReasonContended, conflict.Agent, conflict.Position
+		}
+	}
+}
+
+// mergeNewVersions moves the plan to the head. A file that has changed needs one merge, however many steps it had.
+func (p *Plan) mergeNewVersions(ctx context.Context) (err error) {
+	if p.tree, err = p.store.OpenSnapshot(ctx, ""); err != nil {
+		return err
+	}
+	writes := p.listPendingFiles()
+	var paths []string
+	for _, file := range writes {
+		paths = append(paths, file.Path)
+	}
+	entries, err := p.tree.StatFiles(ctx, paths)
+	if err != nil {
+		return err
+	}
+	var changed []*File
+	for index, file := range writes {
+		if entries[index].Version != file.current.Version {
+			file.steps, file.current = []step{{file.current, file.result}}, version{Entry: entries[index]}
+			changed = append(changed, file)
+		}
+	}
+	return p.mergeFiles(ctx, changed)
+}
+
+// selectNextChange returns those of files that form the next change. If they need several, creations come first, then edits, and
+// deletions last, so that moved text is never absent. A deletion that frees a path goes directly before the creation that needs it.
+func selectNextChange(files []*File) []*File {
+	if countWithinLimits(files) == len(files) {
+		return files
+	}
+	// groups maps the paths of a file and a directory that replace each other to the shorter one.
+	groups, filesByPath := map[string]string{}, map[string]*File{}
+	for _, file := range files {
+		filesByPath[file.Path] = file
+		for _, ancestor := range listAncestors(file.Path) {
+			if filesByPath[ancestor] != nil {
+				groups[ancestor], groups[file.Path] = ancestor, ancestor
 			}
 		}
 	}
-	return positions, nil
-}
-
-// sortByGroup also orders each group, in case it exceeds one change: first the deletions that
-// free a path, then the puts, and only then the deletions of the content that those put back.
-func (p *Plan) sortByGroup(restorations []Restoration) {
-	freesPath := map[string]bool{}
-	p.visitTypeChanges(func(path, ancestor string) { freesPath[path], freesPath[ancestor] = true, true })
-	getRank := func(restoration Restoration) int {
-		if !restoration.isDeletion() {
-			return 1
-		} else if freesPath[restoration.Current.Path] {
+	getRank := func(file *File) int {
+		switch isGrouped := groups[file.Path] != ""; {
+		case isGrouped:
+			return 2
+		case file.isCreation():
 			return 0
+		case file.IsDeletion():
+			return 3
 		}
-		return 2
+		return 1
 	}
-	slices.SortStableFunc(restorations, func(left, right Restoration) int {
-		groupOrder := cmp.Compare(p.groups.findGroup(left.Current.Path), p.groups.findGroup(right.Current.Path))
-		return cmp.Or(groupOrder, getRank(left)-getRank(right))
+	// Within a group, the mode 0 of a deletion sorts first.
+	slices.SortStableFunc(files, func(left, right *File) int {
+		return cmp.Or(getRank(left)-getRank(right), cmp.Compare(groups[left.Path], groups[right.Path]),
+			cmp.Compare(min(left.result.Mode, 1), min(right.result.Mode, 1)))
 	})
-}
-
-// countNextChange returns how many of pending form the next change. It divides a group only if that exceeds the limits alone.
-func (p *Plan) countNextChange(pending []Restoration) int {
-	maxCount := countWithinLimits(pending)
-	if maxCount == len(pending) {
-		return maxCount
+	count := countWithinLimits(files)
+	if count < len(files) && groups[files[count].Path] != "" {
+		// A group is divided only if it exceeds the limits alone.
+		count = cmp.Or(slices.IndexFunc(files, func(file *File) bool { return groups[file.Path] == groups[files[count].Path] }), count)
 	}
-	dividedGroup := p.groups.findGroup(pending[maxCount].Current.Path)
-	isInDividedGroup := func(restoration Restoration) bool {
-		return p.groups.findGroup(restoration.Current.Path) == dividedGroup
-	}
-	return cmp.Or(slices.IndexFunc(pending, isInDividedGroup), maxCount)
+	return files[:count]
 }
 
-// FitsInOneChange reports whether one change can make all of restorations.
-func FitsInOneChange(restorations []Restoration) bool {
-	return countWithinLimits(restorations) == len(restorations)
-}
-
-func countWithinLimits(restorations []Restoration) int {
+func countWithinLimits(files []*File) int {
 	var contentBytes, pathBytes uint64
 	var directories change.DirectoryCounter
-	for index, restoration := range restorations {
-		contentBytes, pathBytes = contentBytes+restoration.Previous.Size, pathBytes+uint64(len(restoration.Previous.Path))
+	for index, file := range files {
+		contentBytes, pathBytes = contentBytes+file.result.Size, pathBytes+uint64(len(file.Path))
 		if index == change.MaxOperations || contentBytes > change.MaxChangeBytes || pathBytes > change.MaxTotalPathBytes ||
-			directories.AddPath(restoration.Current.Path) > change.MaxDirectories {
+			directories.AddPath(file.Path) > change.MaxDirectories {
 			return index
 		}
 	}
-	return len(restorations)
+	return len(files)
 }
 
-// BuildOperations returns the puts and deletions that make restorations.
-func BuildOperations(ctx context.Context, store *client.Client, restorations []Restoration) (operations []client.Operation, err error) {
-	var entries []client.Entry
-	bases := map[string]client.Base{}
-	for _, restoration := range restorations {
-		path := restoration.Current.Path
-		if bases[path] = client.BaseVersion(restoration.Current.Version); restoration.Previous.Version == 0 {
-			operations = append(operations, client.Delete(path, bases[path]))
-		} else {
-			entries = append(entries, restoration.Previous)
-		}
-	}
-	for file, err := range store.ReadEntries(ctx, slices.Values(entries)) {
+func buildOperations(ctx context.Context, store *client.Client, files []*File) (operations []client.Operation, _ error) {
+	for result, err := range loadResults(ctx, store, files) {
 		if err != nil {
 			return nil, err
 		}
-		operations = append(operations, client.Put(file.Path, file.Content, bases[file.Path]).WithMode(file.Mode))
+		file := files[len(operations)]
+		if base := client.BaseVersion(file.current.Version); result.isAbsent() {
+			operations = append(operations, client.Delete(file.Path, base))
+		} else {
+			operations = append(operations, client.Put(file.Path, result.content, base).WithMode(result.Mode))
+		}
 	}
 	return operations, nil
 }

@@ -5,56 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/civet-labs/cutlog/client"
 )
 
-// collisionFinder responds to queries about the tree that a plan would produce.
-type collisionFinder struct {
-	head client.Snapshot
-	// planned holds the entry that each restored path gets, and the head's entries of their other ancestors.
-	planned map[string]client.Entry
-}
-
-// ExcludeCollisions moves to LaterEdits the restorations that would make a path both a file and a directory,
-// and then those that depend on any of LaterEdits.
-func (p *Plan) ExcludeCollisions(ctx context.Context, store *client.Client) error {
-	finder, err := newCollisionFinder(ctx, store.NewSnapshot(p.head), p.Restorations)
-	if err != nil {
-		return err
-	}
-	conflicts := make([]client.Conflict, len(p.Restorations))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(requestParallelism)
-	for index, restoration := range p.Restorations {
-		if !restoration.isCreation() {
-			continue
-		}
-		group.Go(func() error {
-			position, err := finder.findCollision(groupContext, restoration.Previous)
-			if err != nil || position == 0 {
-				return err
-			}
-			published, err := store.GetChange(groupContext, position)
-			if err == nil {
-				conflicts[index] = client.Conflict{
-					Path: restoration.Current.Path, Reason: client.PathCollision, Position: position, Agent: published.Agent,
-				}
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	_, err = p.excludeConflicts(ctx, store, slices.Clone(p.Restorations), conflicts)
-	return err
-}
-
-func (r *Restoration) isCreation() bool { return r.Current.Version == 0 && r.Previous.Version != 0 }
-
-func (r *Restoration) isDeletion() bool { return r.Current.Version != 0 && r.Previous.Version == 0 }
+func (f *File) isCreation() bool { return f.current.isAbsent() && !f.result.isAbsent() }
 
 func listAncestors(path string) (ancestors []string) {
 	for index := range len(path) {
@@ -65,42 +19,46 @@ func listAncestors(path string) (ancestors []string) {
 	return ancestors
 }
 
-func newCollisionFinder(ctx context.Context, head client.Snapshot, restorations []Restoration) (*collisionFinder, error) {
-	finder := &collisionFinder{head, map[string]client.Entry{}}
-	for _, restoration := range restorations {
-		if restoration.isCreation() {
-			for _, ancestor := range listAncestors(restoration.Current.Path) {
-				finder.planned[ancestor] = client.Entry{}
+// findCollisions gives ReasonCollision to each creation that would make a path both a file and a directory.
+// Of two creations that collide with each other, the longer path gets it.
+func (p *Plan) findCollisions(ctx context.Context) error {
+	writes, ancestors := map[string]*File{}, map[string]client.Entry{}
+	var creations []*File
+	for _, file := range p.listPendingFiles() {
+		if writes[file.Path] = file; file.isCreation() {
+			creations = append(creations, file)
+			for _, ancestor := range listAncestors(file.Path) {
+				ancestors[ancestor] = client.Entry{}
 			}
 		}
 	}
-	if len(finder.planned) > 0 {
-		ancestors, err := head.StatFiles(ctx, slices.Collect(maps.Keys(finder.planned)))
-		if err != nil {
-			return nil, err
-		}
-		for _, ancestor := range ancestors {
-			finder.planned[ancestor.Path] = ancestor
-		}
+	entries, err := p.tree.StatFiles(ctx, slices.Collect(maps.Keys(ancestors)))
+	if err != nil {
+		return err
 	}
-	for _, restoration := range restorations {
-		finder.planned[restoration.Current.Path] = restoration.Previous
+	for _, entry := range entries {
+		ancestors[entry.Path] = entry
 	}
-	return finder, nil
-}
-
-// findCollision returns the position of a change that collides with the creation of file, or 0.
-// Of two restorations that collide with each other, the longer path is left out.
-func (f *collisionFinder) findCollision(ctx context.Context, file client.Entry) (position uint64, err error) {
-	for _, ancestor := range listAncestors(file.Path) {
-		if version := f.planned[ancestor].Version; version != 0 {
-			return max(version, file.Version), nil
+	// findVersion returns the version of a file that collides with the creation of path, or 0.
+	findVersion := func(ctx context.Context, path string) (uint64, error) {
+		for _, ancestor := range listAncestors(path) {
+			if write := writes[ancestor]; write != nil && write.isCreation() {
+				return p.selection.edits[ancestor][0].position, nil
+			} else if version := ancestors[ancestor].Version; version != 0 && (write == nil || !write.IsDeletion()) {
+				return version, nil
+			}
 		}
-	}
-	for descendant, err := range f.head.ListFiles(ctx, file.Path) {
-		if planned, isPlanned := f.planned[descendant.Path]; err != nil || !isPlanned || planned.Version != 0 {
-			return descendant.Version, err
+		for descendant, err := range p.tree.ListFiles(ctx, path) {
+			if write := writes[descendant.Path]; err != nil || write == nil || !write.IsDeletion() {
+				return descendant.Version, err
+			}
 		}
+		return 0, nil
 	}
-	return 0, nil
+	return runInParallel(ctx, creations, func(ctx context.Context, file *File) (err error) {
+		if file.OtherPosition, err = findVersion(ctx, file.Path); file.OtherPosition != 0 {
+			file.Conflict = ReasonCollision
+		}
+		return err
+	})
 }

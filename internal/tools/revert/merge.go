@@ -1,0 +1,171 @@
+package revert
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
+)
+
+// Reason says why a file cannot be reverted.
+type Reason string
+
+// The reasons. A forced revert overrides the first four.
+const (
+	// ReasonOverlap is a later edit of the reverted lines, or of adjacent ones.
+	ReasonOverlap Reason = "overlap"
+	// ReasonRemoved is a later removal of the file or of the reverted lines, which may have moved them.
+	ReasonRemoved Reason = "removed"
+	// ReasonEdited is a later edit of a file that the revert would delete.
+	ReasonEdited Reason = "edited"
+	// ReasonUnmergeable is a later edit of a file that is not merged by lines.
+	ReasonUnmergeable Reason = "unmergeable"
+	// ReasonCollision means that a path would be both a file and a directory.
+	ReasonCollision Reason = "collision"
+	// ReasonUnsavable means that the result does not decode, or that no new change may hold it.
+	ReasonUnsavable Reason = "unsavable"
+	// ReasonContended means that other agents saved the file during each of maxAttemptCount attempts.
+	ReasonContended Reason = "contended"
+)
+
+// version is a stored file, a merged one, or the absence of a file, which has mode 0.
+type version struct {
+	client.Entry
+	// content is always set for a merged file, whose Version is 0. It is nil for a stored file that has not been read.
+	content []byte
+}
+
+func (v *version) isAbsent() bool { return v.Mode == 0 }
+
+func (v *version) isRegular() bool {
+	return v.Mode == client.ModeFile || v.Mode == client.ModeExecutable
+}
+
+func (v *version) equals(other *version) bool {
+	return v.Mode == other.Mode && v.SHA256 == other.SHA256
+}
+
+// step turns base into target. It is the inverse of a run.
+type step struct{ base, target version }
+
+// merger applies steps to one file.
+type merger struct {
+	store *client.Client
+	// resolution is linediff.KeepOurs to keep the current side of a conflict, and KeepTheirs to take the step's.
+	resolution linediff.Resolution
+	attributes *attributeLoader
+}
+
+// applySteps returns current with steps applied in order, and the reason of the first conflict.
+func (m merger) applySteps(ctx context.Context, current version, steps []step) (result version, reason Reason, _ error) {
+	// These steps need no content, so they also undo a version that does not decode.
+	for ; len(steps) > 0 && current.equals(&steps[0].base); steps = steps[1:] {
+		current = steps[0].target
+	}
+	if len(steps) == 0 {
+		return current, "", nil
+	}
+	isMergeable, err := m.attributes.isMergeable(ctx, current.Path)
+	if err != nil {
+		return version{}, "", err
+	}
+	versions := []version{current}
+	for _, next := range steps {
+		versions = append(versions, next.base, next.target)
+	}
+	var inputs []version // ours, and then the base and the target of a step
+	for loaded, err := range loadContents(ctx, m.store, versions) {
+		if isUndecodable(err) {
+			return m.resolveFile(current, steps[len(steps)-1].target), ReasonUnmergeable, nil
+		} else if err != nil {
+			return version{}, "", err
+		}
+		if inputs = append(inputs, loaded); len(inputs) == 3 {
+			merged, stepReason := m.mergeVersions(inputs[1], inputs[0], inputs[2], isMergeable)
+			if inputs = append(inputs[:0], merged); reason == "" {
+				reason = stepReason
+			}
+		}
+	}
+	return inputs[0], reason, nil
+}
+
+func isUndecodable(err error) bool { return errors.Is(err, client.ErrUndecodableContent) }
+
+// loadContents yields versions with their contents, in order, and reads ahead within a bounded amount of memory.
+// It continues after an error for which isUndecodable is true.
+func loadContents(ctx context.Context, store *client.Client, versions []version) iter.Seq2[version, error] {
+	entries := make([]client.Entry, len(versions))
+	for index := range versions {
+		if versions[index].content == nil {
+			entries[index] = versions[index].Entry
+		}
+	}
+	return func(yield func(version, error) bool) {
+		remaining, isOpen := versions, true
+		yieldNext := func(content []byte, err error) {
+			if isOpen {
+				loaded := remaining[0]
+				if remaining = remaining[1:]; loaded.content == nil {
+					loaded.content = content
+				}
+				isOpen = yield(loaded, err)
+			}
+		}
+		for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(_ client.Entry, err error) { yieldNext(nil, err) }) {
+			if yieldNext(file.Content, err); !isOpen {
+				return
+			}
+		}
+	}
+}
+
+func (m merger) resolveFile(ours, theirs version) version {
+	if m.resolution == linediff.KeepOurs {
+		return ours
+	}
+	return theirs
+}
+
+// mergeVersions differs from git's merge in one rule: it is a conflict if ours has already removed what theirs removes.
+func (m merger) mergeVersions(base, ours, theirs version, isMergeable bool) (version, Reason) {
+	switch {
+	case ours.equals(&base):
+		return theirs, ""
+	case theirs.equals(&base), base.isAbsent() && ours.equals(&theirs):
+		return ours, ""
+	case ours.isAbsent():
+		return m.resolveFile(ours, theirs), ReasonRemoved
+	case theirs.isAbsent():
+		return m.resolveFile(ours, theirs), ReasonEdited
+	case !ours.isRegular() || !theirs.isRegular() || !base.isRegular() && !base.isAbsent():
+		return m.resolveFile(ours, theirs), ReasonUnmergeable
+	}
+	isText := isMergeable && !slices.ContainsFunc([][]byte{base.content, ours.content, theirs.content}, linediff.IsBinary)
+	merged, reason := ours, Reason("")
+	switch {
+	case ours.SHA256 == base.SHA256:
+		merged = theirs
+	case theirs.SHA256 == base.SHA256:
+	case !isText:
+		merged, reason = m.resolveFile(ours, theirs), ReasonUnmergeable
+	case base.isAbsent():
+		merged, reason = m.resolveFile(ours, theirs), ReasonOverlap
+	default:
+		result := linediff.MergeAndResolve(base.content, ours.content, theirs.content, m.resolution)
+		merged = version{client.Entry{Path: ours.Path, Size: uint64(len(result.Content)), SHA256: sha256.Sum256(result.Content)}, result.Content}
+		if result.ConflictCount > 0 {
+			reason = ReasonOverlap
+		} else if result.CommonDeletionCount > 0 {
+			reason = ReasonRemoved
+		}
+	}
+	if merged.Mode = ours.Mode; ours.Mode == base.Mode || base.isAbsent() && m.resolution == linediff.KeepTheirs {
+		merged.Mode = theirs.Mode
+	}
+	return merged, reason
+}

@@ -1,0 +1,192 @@
+package reverts
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/revert"
+)
+
+func (f *fixture) saveText(agent, letters string) (position string) {
+	return f.saveFiles(agent, tree{"a": expandLines(letters)})
+}
+
+func (f *fixture) requireText(letters string) {
+	f.T.Helper()
+	require.Equal(f.T, tree{"a": expandLines(letters)}, f.readFiles())
+}
+
+func TestRepeatedRevertUndoesEachEditOnce(t *testing.T) {
+	f := startFixture(t)
+	for _, saver := range []string{"revert", "reverted"} {
+		f.runSubtest("as-"+saver, func(f *fixture) {
+			arguments := []string{"revert", "--as", saver, "--agent", "reverted", "--since", f.saveText("setup", "axxbcd")}
+			position := f.saveText("reverted", "axbcd")
+			f.Run(arguments...)
+			// A second merge would align the repeated line differently, and add it again.
+			f.saveText("other", "ayxxbcd")
+			require.Len(f.T, f.runWithReport(0, arguments...).Skipped, 1)
+			require.Contains(f.T, f.RunIn("", 0, "revert", position, "--as", saver).Stderr, "reverted before")
+			f.requireText("ayxxbcd")
+			f.saveText("reverted", "ayxxbcD")
+			f.Run(arguments...)
+			f.requireText("ayxxbcd")
+		})
+	}
+}
+
+func TestRevertOfAnAgentSkipsAChangeThatWasRevertedAlone(t *testing.T) {
+	f := startFixture(t)
+	since := f.saveText("setup", "a-b-c")
+	f.saveText("reverted", "A-b-c")
+	middle := f.saveText("reverted", "A-B-c")
+	f.saveText("reverted", "A-B-C")
+	f.Run("revert", middle)
+	f.requireText("A-b-C")
+	f.Run("revert", "--agent", "reverted", "--since", since)
+	f.requireText("a-b-c")
+}
+
+func TestChangesAreRevertedOneByOne(t *testing.T) {
+	f := startFixture(t)
+	f.saveText("setup", "a")
+	first, second := f.saveText("first", "b"), f.saveText("second", "c")
+	f.Run("revert", second)
+	f.Run("revert", first)
+	f.requireText("a")
+}
+
+func TestChangeThatWasAppliedAgainIsRevertedAgain(t *testing.T) {
+	f := startFixture(t)
+	f.saveText("setup", "a-b")
+	position := f.saveText("reverted", "A-b")
+	f.Run("revert", position)
+	f.Run("revert", fmt.Sprint(f.GetHead()))
+	f.saveText("other", "A-B")
+	f.Run("revert", position)
+	f.requireText("a-B")
+
+	f.saveText("other", "A-b")
+	f.Run("revert", position)
+	f.requireText("a-b")
+}
+
+func TestRevertedAgentCannotClaimThatItsEditsAreReverted(t *testing.T) {
+	f, ctx := startFixture(t), testcluster.NewContext(t)
+	f.saveText("setup", "a-b")
+	agent, err := f.Store.OpenAgent(ctx, "reverted")
+	require.NoError(t, err)
+	put := client.Put("d/a", []byte(expandLines("A-b")), client.BaseVersion(1))
+	_, err = agent.Save(ctx, client.Change{Message: "Edit\n\nCutlog-Reverts: reverted 1-1000", Files: []client.Operation{put}})
+	require.NoError(t, err)
+	f.saveText("other", "A-B")
+	f.Run("revert", "--agent", "reverted", "--since", "1")
+	f.requireText("a-B")
+}
+
+// buildPlan plans the revert of every change of the agent "reverted" after since.
+func (f *fixture) buildPlan(since uint64, options revert.Options) *revert.Plan {
+	ctx := testcluster.NewContext(f.T)
+	selection, err := revert.SelectAgent(ctx, f.Store, "reverted", since)
+	require.NoError(f.T, err)
+	options.Saver = "revert"
+	plan, err := revert.BuildPlan(ctx, f.Store, selection, f.GetHead(), options)
+	require.NoError(f.T, err)
+	return plan
+}
+
+func TestRevertMergesWhatIsSavedAfterItsPlan(t *testing.T) {
+	f := startFixture(t)
+	original, edits := tree{"old": "moved", "a": "a\n-\nb\n"}, tree{"old": absent, "new": "moved", "a": "A\n-\nb\n"}
+	for name, testCase := range map[string]struct {
+		concurrent, expected tree
+		options              revert.Options
+		conflict             revert.Reason
+	}{
+		"distant-edit":  {tree{"a": "A\n-\nB\n"}, tree{"old": "moved", "a": "a\n-\nB\n"}, revert.Options{}, ""},
+		"source-reused": {tree{"old": "other"}, nil, revert.Options{}, revert.ReasonOverlap},
+		"target-moved":  {tree{"new": absent, "last": "moved"}, nil, revert.Options{}, revert.ReasonRemoved},
+		"collision":     {tree{"old/a": "other"}, nil, revert.Options{}, revert.ReasonCollision},
+		"forced":        {tree{"a": "1\n-\nB\n"}, tree{"old": "moved", "a": "a\n-\nB\n"}, revert.Options{IsForced: true}, ""},
+		"skipped":       {tree{"a": "1\n"}, tree{"old": "moved", "a": "1\n"}, revert.Options{SkipsConflicts: true}, revert.ReasonOverlap},
+	} {
+		f.runSubtest(name, func(f *fixture) {
+			f.saveFiles("setup", original)
+			f.saveFiles("reverted", edits)
+			plan := f.buildPlan(f.GetHead()-1, testCase.options)
+			f.saveFiles("other", testCase.concurrent)
+			if testCase.expected == nil {
+				testCase.expected = f.readFiles()
+			}
+			require.NoError(f.T, plan.Save(testcluster.NewContext(f.T), ""))
+			require.Equal(f.T, testCase.expected, f.readFiles())
+			if conflicts := plan.ListConflicts(); testCase.conflict != "" || len(conflicts) > 0 {
+				require.Len(f.T, conflicts, 1)
+				require.Equal(f.T, testCase.conflict, conflicts[0].Conflict)
+				require.Equal(f.T, "other", conflicts[0].OtherAgent)
+			}
+		})
+	}
+}
+
+// The change of a killed revert may be published after the next one has read the head.
+func TestRevertSkipsWhatItsPredecessorSavedAfterThePlan(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("reverted", tree{"a": "1", "b": "1"})
+	plan := f.buildPlan(0, revert.Options{})
+	f.Run("revert", "1", "--exclude", "d/b")
+	require.NoError(t, plan.Save(testcluster.NewContext(t), ""))
+	require.Empty(t, plan.ListConflicts())
+	require.Empty(t, f.readFiles())
+}
+
+func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
+	f, ctx := startFixture(t), testcluster.NewContext(t)
+	// A change may name 200,000 directories, so 100 of these paths.
+	formatPath := func(directory string, index int) string {
+		return fmt.Sprint(directory, index, strings.Repeat("/d", 1999))
+	}
+	const fileCount, batchSize = 120, 40
+	original, since := tree{"a": "a\n-\nb\n"}, ""
+	for _, agent := range []string{"setup", "reverted"} {
+		for start := 0; start < fileCount; start += batchSize {
+			files := tree{}
+			for index := start; index < start+batchSize; index++ {
+				if old := formatPath("old", index); agent == "setup" {
+					files[old], original[old] = fmt.Sprint(index), fmt.Sprint(index)
+				} else {
+					files[old], files[formatPath("new", index)] = absent, fmt.Sprint(index)
+				}
+			}
+			f.saveFiles(agent, files)
+		}
+		if agent == "setup" {
+			since = f.saveText(agent, "a-b")
+		}
+	}
+	f.saveText("reverted", "A-b")
+	head, arguments := f.GetHead(), []string{"revert", "--agent", "reverted", "--since", since}
+	command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: arguments, Environment: f.GetEnvironment()})
+	require.NoError(t, command.Start())
+	testcluster.WaitUntil(t, func() error { _, err := f.Store.GetChange(ctx, head+1); return err })
+	_, _ = command.Process.Kill(), command.Wait()
+
+	original[formatPath("old", 0)] = "an edit of a restored file"
+	f.saveFiles("other", tree{formatPath("old", 0): original[formatPath("old", 0)]})
+	f.Run(arguments...)
+	require.Equal(t, original, f.readFiles())
+	var kinds []client.Kind
+	for published, err := range f.Store.ListHistory(ctx, client.HistoryFilter{Agent: "revert"}) {
+		require.NoError(t, err)
+		for _, operation := range published.Operations {
+			kinds = append(kinds, operation.Kind)
+		}
+	}
+	require.Len(t, kinds, 2*fileCount+1)
+	require.NotContains(t, kinds[:fileCount+1], client.KindDelete)
+}
