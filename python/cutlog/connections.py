@@ -18,6 +18,8 @@ import weakref
 from collections.abc import Callable
 from typing import Any, TypeVar
 
+from .proxies import Proxy, find_proxy
+
 T = TypeVar("T")
 
 # The socket's timeout applies to each chunk of a request's body.
@@ -140,6 +142,7 @@ class Connection(http.client.HTTPConnection):
         self.default_port = http.client.HTTPS_PORT if context else http.client.HTTP_PORT
         super().__init__(address)
         self._tls_context = context
+        self._proxy = find_proxy(self.host, self.port) if context else None
 
     def is_readable(self) -> bool:
         """An idle connection becomes readable only at its end."""
@@ -149,9 +152,9 @@ class Connection(http.client.HTTPConnection):
             selector.register(self.sock, selectors.EVENT_READ)
             return bool(selector.select(0))
 
-    def connect(self) -> None:
+    def _open_socket(self, host: str, port: int) -> None:
         with _fork_guard.get_lock():
-            addresses = socket.getaddrinfo(self.host, self.port, type=socket.SOCK_STREAM)
+            addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
         for index, (family, *_, address) in enumerate(addresses):
             try:
                 self.sock = socket.socket(family)
@@ -163,6 +166,23 @@ class Connection(http.client.HTTPConnection):
                     self.sock.close()
                 if index == len(addresses) - 1:
                     raise
+
+    def _open_tunnel(self, proxy: Proxy) -> None:
+        try:
+            self._open_socket(proxy.host, proxy.port)
+            self.sock.sendall(proxy.format_connect_request(self.host, self.port))
+            with _Response(self.sock, method="CONNECT") as response:
+                response.begin()
+            if response.status // 100 != 2:
+                raise OSError(f"it responded to CONNECT with {response.status} {response.reason:.100}")
+        except (OSError, http.client.HTTPException) as error:
+            raise OSError(f"proxy {proxy.host}:{proxy.port} of HTTPS_PROXY: {error!r}") from error
+
+    def connect(self) -> None:
+        if self._proxy:
+            self._open_tunnel(self._proxy)
+        else:
+            self._open_socket(self.host, self.port)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if _TCP_NOTSENT_LOWAT:  # otherwise the kernel accepts megabytes, which hides their progress
             with contextlib.suppress(OSError):  # some sandboxes lack the option

@@ -28,7 +28,7 @@ def start_gateway(test: unittest.TestCase, respond: Callable[[BaseHTTPRequestHan
         def do_GET(self) -> None:
             respond(self)
 
-        do_POST = do_PUT = do_DELETE = do_GET
+        do_CONNECT = do_POST = do_PUT = do_DELETE = do_GET
 
     server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     server.socket.listen(64)

@@ -38,6 +38,10 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 		dialer.gateways = gateways
 		return dialer, nil
 	}
+	proxies, err := findForwardProxies(gateways)
+	if err != nil {
+		return nil, err
+	}
 	var roots *x509.CertPool
 	if config.CAFile != "" {
 		if roots, err = auth.LoadRoots(config.CAFile); err != nil {
@@ -49,7 +53,7 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 		tlsConfig.NextProtos = []string{"http/1.1", OperatorProtocol}
 	}
 	dialer := NewDialer(nil, 0, tlsConfig)
-	dialer.gateways, dialer.token = gateways, config.Token
+	dialer.gateways, dialer.token, dialer.proxies, dialer.http.DialContext = gateways, config.Token, proxies, proxies.dialContext
 	if dialer.token != "" {
 		dialer.principal, err = auth.ParseToken(dialer.token)
 	}
@@ -85,6 +89,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	dialer.Views = cluster.NewViewHolder(view)
 	dialer.connectDuration = min(time.Since(start), maxConnectDuration)
 	dialer.gatewayIndex.Store(uint32(first + offset))
+	config.Tunnel = config.Tunnel || len(dialer.proxies) > 0 // a connection to a node would bypass the proxy
 	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)
 	go dialer.refreshViews(dialer.lifetime, config.Tunnel)

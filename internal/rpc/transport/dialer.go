@@ -92,6 +92,7 @@ type Dialer struct {
 
 	// The remaining fields are for clients that Connect made.
 	gateways []*url.URL
+	proxies  forwardProxies
 	// connectDuration is how long the first view took. It is long when many clients connect at once.
 	connectDuration time.Duration
 	gatewayIndex    atomic.Uint32

@@ -69,11 +69,7 @@ func (d *Dialer) newStreamRequest(ctx context.Context, node cluster.NodeID) (*ht
 }
 
 func (d *Dialer) dialStream(request *http.Request) (stream, error) {
-	port := request.URL.Port()
-	if port == "" {
-		port = request.URL.Scheme
-	}
-	upgraded, err := d.dialAnyPort(request, net.JoinHostPort(request.URL.Hostname(), port))
+	upgraded, err := d.dialAnyPort(request, getURLAddress(request.URL))
 	if err != nil {
 		d.recordFailure(request, err)
 	}
@@ -82,7 +78,7 @@ func (d *Dialer) dialStream(request *http.Request) (stream, error) {
 
 func (d *Dialer) dialAddress(request *http.Request, address string) (stream, error) {
 	ctx := request.Context()
-	connection, err := tcpDialer.DialContext(ctx, "tcp", address)
+	connection, err := d.proxies.dialContext(ctx, "tcp", address)
 	if err != nil {
 		return stream{}, err
 	}
@@ -130,7 +126,10 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 
 // ServeStream upgrades an authenticated request and serves it until it breaks.
 func (e *Endpoint) ServeStream(writer http.ResponseWriter, request *http.Request) error {
-	if upgrade := request.Header.Get("Upgrade"); upgrade != StreamProtocol {
+	if upgrade := request.Header.Get("Upgrade"); upgrade == "" {
+		return apierror.New(apierror.InvalidArgument, "a proxy in front of the gateway has removed the Upgrade header of a stream; "+
+			"make it forward Upgrade and Connection over HTTP/1.1, as for WebSockets, or forward TCP")
+	} else if upgrade != StreamProtocol {
 		return apierror.New(apierror.InvalidArgument, "Upgrade is %.32q, expected %q", upgrade, StreamProtocol)
 	}
 	principal := auth.GetPrincipal(request.Context())
