@@ -14,6 +14,9 @@ var flagPattern = regexp.MustCompile(`--[a-z-]+`)
 
 func listRunnableCommands(parent *cobra.Command) (commands []*cobra.Command) {
 	for _, command := range parent.Commands() {
+		if command.Hidden {
+			continue
+		}
 		if !command.HasSubCommands() || command.HasFlags() {
 			commands = append(commands, command)
 		}

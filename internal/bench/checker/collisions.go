@@ -45,7 +45,10 @@ func (c *collisionChecker) isWinner(conflict change.Conflict) bool {
 	}
 	paths, expectedAgent := c.sortedPaths[conflict.Position], ""
 	if conflict.Position != 0 && len(paths) > 0 {
-		expectedAgent = c.files[paths[0]].writer.name
+		expectedAgent = conflict.Agent // the writer of a collected version is unknown
+		if writer := c.files[paths[0]].writer; writer != nil {
+			expectedAgent = writer.name
+		}
 	}
 	index, _ := slices.BinarySearch(paths, conflict.Path+"/")
 	isRelated := index < len(paths) && strings.HasPrefix(paths[index], conflict.Path+"/")

@@ -22,7 +22,7 @@ func TestClusterFilesAreNotWrittenInPlace(t *testing.T) {
 	file, err := clusterfile.Plan(clusterfile.Counts{LogServers: 3, Sequencers: 1, Indexers: 1, Gateways: 1})
 	require.NoError(t, err)
 	require.NoError(t, assignAddresses(file, "127.0.0.1", "0"))
-	require.NoError(t, createDevCluster(file, DevOptions{DataDirectory: directory, TLS: true}))
+	require.NoError(t, createDevCluster(t.Context(), file, DevOptions{DataDirectory: directory, TLS: true}))
 	authority, err := auth.LoadAuthority(directory)
 	require.NoError(t, err)
 	require.NoError(t, authority.IssueCredentials(directory, "127.0.0.1"))

@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -55,27 +56,25 @@ func recordMembership(clusterFilePath string, file *clusterfile.File, view *clus
 	return current.Save(path)
 }
 
-// BootstrapHost bootstraps the voters of host, and returns their names. isFileReplaced means that the recorded membership replaced file.
-func BootstrapHost(clusterFilePath string, file *clusterfile.File, dataDirectory, host string) (
-	names []string, isFileReplaced bool, err error,
-) {
-	membershipPath := getMembershipPath(clusterFilePath, file)
+// RunOnHost is Run with the membership that is recorded beside b.File, if there is one. isFileReplaced means that it replaced the file.
+func (b Bootstrap) RunOnHost(ctx context.Context, clusterFilePath string) (names []string, isFileReplaced bool, err error) {
+	membershipPath := getMembershipPath(clusterFilePath, b.File)
 	recorded, err := clusterfile.Load(membershipPath)
 	if err == nil {
-		copyAddresses(recorded, file.GetView())
-		file = recorded
+		copyAddresses(recorded, b.File.GetView())
+		recorded.Archive, b.File = b.File.Archive, recorded
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, false, err
 	}
-	isOnHost := func(member cluster.Node) bool { return cluster.IsSameHost(member.Host, host) }
-	if !slices.ContainsFunc(file.GetView().Nodes, isOnHost) {
+	isOnHost := func(member cluster.Node) bool { return cluster.IsSameHost(member.Host, b.Host) }
+	if !slices.ContainsFunc(b.File.GetView().Nodes, isOnHost) {
 		return nil, false, fmt.Errorf("%s places no node on host %q; a host that is added later, or was removed, needs no bootstrap",
-			clusterFilePath, host)
+			clusterFilePath, b.Host)
 	}
-	if names, err = BootstrapSequencers(file, dataDirectory, isOnHost); err != nil || recorded == nil {
+	if names, err = b.Run(ctx); err != nil || recorded == nil {
 		return names, false, err
 	}
-	if err := file.Save(clusterFilePath); err != nil {
+	if err := b.File.Save(clusterFilePath); err != nil {
 		return nil, false, err
 	}
 	return names, true, os.Remove(membershipPath)

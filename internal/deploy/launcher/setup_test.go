@@ -19,7 +19,7 @@ func interruptBootstrap(t *testing.T) (string, DevOptions) {
 	}
 	path, tokenPath := filepath.Join(options.DataDirectory, clusterfile.Name), filepath.Join(options.DataDirectory, AdminTokenFile)
 	require.NoError(t, os.Mkdir(tokenPath, 0o700))
-	_, _, err := prepareClusterFile(path, options)
+	_, _, err := prepareClusterFile(t.Context(), path, options)
 	require.ErrorContains(t, err, AdminTokenFile)
 	require.DirExists(t, filepath.Join(options.DataDirectory, "sequencer-3", "raft"))
 	require.NoError(t, os.Remove(tokenPath))
@@ -29,11 +29,11 @@ func interruptBootstrap(t *testing.T) (string, DevOptions) {
 func TestDevRepeatsAnInterruptedBootstrap(t *testing.T) {
 	path, options := interruptBootstrap(t)
 	options.Counts.Sequencers = 1
-	created, isResumed, err := prepareClusterFile(path, options)
+	created, isResumed, err := prepareClusterFile(t.Context(), path, options)
 	require.NoError(t, err)
 	require.False(t, isResumed)
 	require.NoDirExists(t, filepath.Join(options.DataDirectory, "sequencer-3", "raft"))
-	loaded, isResumed, err := prepareClusterFile(path, options)
+	loaded, isResumed, err := prepareClusterFile(t.Context(), path, options)
 	require.NoError(t, err)
 	require.True(t, isResumed)
 	require.Equal(t, created.ClusterID, loaded.ClusterID)
@@ -41,11 +41,11 @@ func TestDevRepeatsAnInterruptedBootstrap(t *testing.T) {
 
 func TestDevKeepsTheVotersOfAFinishedBootstrapWithoutItsClusterFile(t *testing.T) {
 	path, options := interruptBootstrap(t)
-	_, _, err := prepareClusterFile(path, options)
+	_, _, err := prepareClusterFile(t.Context(), path, options)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(path))
 	for range 2 { // a refusal must not make the next run delete them
-		_, _, err = prepareClusterFile(path, options)
+		_, _, err = prepareClusterFile(t.Context(), path, options)
 		require.ErrorContains(t, err, "sequencer-1 is not empty")
 		require.DirExists(t, filepath.Join(options.DataDirectory, "sequencer-1", "raft"))
 	}
@@ -57,7 +57,7 @@ func TestDevKeepsAVoterThatHasRunAfterAnInterruptedBootstrap(t *testing.T) {
 	lock, err := node.LockDirectory(directory)
 	require.NoError(t, err)
 	require.NoError(t, lock.Close())
-	_, _, err = prepareClusterFile(path, options)
+	_, _, err = prepareClusterFile(t.Context(), path, options)
 	require.ErrorContains(t, err, "sequencer-2 is not empty")
 	require.DirExists(t, filepath.Join(directory, "raft"))
 }

@@ -16,6 +16,16 @@ func (r *slotReader) readWinners(ctx context.Context, request *protocol.ReadWinn
 	if _, err := r.prepareRead(ctx, protocol.PositionSelector{Position: request.Position}, request.Slots); err != nil {
 		return nil, err
 	}
+	return readRetained(ctx, r, func(ctx context.Context, retention *cluster.Retention) (*protocol.Winners, error) {
+		// The rows that can be the winners of retained changes remain.
+		if err := retention.CheckChange(request.Position); err != nil {
+			return nil, err
+		}
+		return r.findWinners(ctx, request)
+	})
+}
+
+func (r *slotReader) findWinners(ctx context.Context, request *protocol.ReadWinners) (*protocol.Winners, error) {
 	response, deadline := new(protocol.Winners), time.Now().Add(winnerPageDuration)
 	for _, query := range request.Queries {
 		findWinner := r.findLastDeletion

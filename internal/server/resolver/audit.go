@@ -35,6 +35,15 @@ type audit struct {
 	mismatch atomic.Pointer[string]
 }
 
+// skipPositions ends the audit of the positions through covered. The logs may have trimmed them, and a rebuild takes them from the archive.
+func (a *audit) skipPositions(view *cluster.View, covered uint64) {
+	for _, shard := range view.Shards {
+		for _, member := range shard.Members {
+			a.verifiedPositions[member] = max(a.verifiedPositions[member], covered)
+		}
+	}
+}
+
 // compareReplicas advances each member of a shard to its first missing or different header, or to the first block with only hashed records.
 func (a *audit) compareReplicas(view *cluster.View) {
 	var mismatch *string
@@ -125,7 +134,11 @@ func (r *instance) runAudit() {
 		return runs
 	}
 	r.audit.verifiedPositions = map[cluster.NodeID]uint64{}
-	node.RunPeriodically(r.lifetime, auditInterval, func() { r.audit.compareReplicas(r.environment.Views.Get()) })
+	node.RunPeriodically(r.lifetime, auditInterval, func() {
+		view := r.environment.Views.Get()
+		r.audit.skipPositions(view, max(r.environment.Archive.GetCheckpoint().Head.Position, r.store.GetBase().Position))
+		r.audit.compareReplicas(view)
+	})
 }
 
 func (r *instance) readAuditedBlock(position uint64) *block.Block {

@@ -71,7 +71,8 @@ func (r *instance) listPossibleSources() []peer {
 func (r *instance) copyLongestHistory(peers []peer) bool {
 	sources := selectCopySources(peers, r.feed.position.Get())
 	if len(sources) > 0 {
-		r.copyHistory(slices.MaxFunc(sources, func(a, b peer) int { return cmp.Compare(a.state.Position, b.state.Position) }))
+		longest := slices.MaxFunc(sources, func(a, b peer) int { return cmp.Compare(a.state.Position, b.state.Position) })
+		r.copyHistory(r.makePeerSource(longest))
 	}
 	return len(sources) > 0
 }

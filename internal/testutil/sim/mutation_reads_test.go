@@ -21,9 +21,9 @@ var readMutations = []mutation{
 	{"feed: a source omits rows for an indexer that is behind", feedSourceFile,
 		"m.builder.addBatch(m.recent[index])",
 		"m.builder.addBatch(m.recent[index]); if len(s.unacknowledged) > 2 { m.builder.rows.selected = nil }"},
-	{"feed: a resolver waits out a lost indexer's lease", feedSourceFile, "s := &w.streams[lane]\n\tend :=",
+	{"feed: a resolver waits out a lost indexer's lease", feedSourceFile, "s := &w.streams[lane]\n\tif s.sent",
 		"for _, other := range m.watchers { if gap := w.expiry - other.expiry; gap > time.Second/10 && gap < time.Second { return } }\n" +
-			"s := &w.streams[lane]\n\tend :="},
+			"s := &w.streams[lane]\n\tif s.sent"},
 	{"feed: outcomes wait for a slow disk", feedDirectory + "stream.go", "(lane == protocol.LiveLane || m.config", "(m.config"},
 	{"feed: a stream stays with a silent resolver", feedDirectory + "sources.go", "rank = 2", "rank = 5"},
 	{"move: an old owner advances a slot without its rows", feedDirectory + "watches.go",

@@ -30,9 +30,9 @@ func TestOverload(t *testing.T) {
 
 // Any change of a message gives each seed other figures, so -overload-seeds 100 may then name another seed.
 func TestKnownIssueOneOverloadSeedMissesItsRate(t *testing.T) {
-	_, err := RunOverload(37, nil)
+	_, err := RunOverload(92, nil)
 	if err != nil {
-		require.ErrorContains(t, err, "after the overload")
+		require.ErrorContains(t, err, "outcomes a second at 2 times the capacity")
 	}
-	knownissue.ExpectFailure(t, err == nil, "the backlog drains at half the capacity", err)
+	knownissue.ExpectFailure(t, err == nil, "the rate of outcomes stays near the capacity", err)
 }

@@ -142,7 +142,7 @@ func (s *simulation) damageBackup(backup map[*process]diskImage) (damaged publis
 func (s *simulation) computeRestoredHead(backup map[*process]diskImage) (head uint64) {
 	members := s.listMembers()
 	heldCount := slices.IndexFunc(s.observer.history, func(published publishedChange) bool {
-		return !slices.ContainsFunc(members, func(p *process) bool {
+		return published.Position > s.checkpoints.committed.Head.Position && !slices.ContainsFunc(members, func(p *process) bool {
 			copied, isLogServer := backup[p].storage.(logStorage)
 			if !isLogServer {
 				return false

@@ -25,6 +25,8 @@ func hashPath(path string) pathHash {
 // It covers the positions above after and up to through, which it stores as offsets from after. History.scanPermits guards it.
 type rangeSummary struct {
 	after, through uint64
+	// start is after, unless the positions through start had been collected, and are omitted.
+	start uint64
 	// lastDeletions has the last deletion of each path, and earlierDeletions the one before each deletion, if any.
 	lastDeletions    map[pathHash]uint16
 	earlierDeletions map[deletionKey]uint16
@@ -41,12 +43,17 @@ type offsetRange struct{ first, last uint16 }
 
 // loadSummary returns the summary of the range that contains position, complete at least through position.
 func (h *History) loadSummary(ctx context.Context, position uint64) (*rangeSummary, error) {
+	retention := h.slots.GetRetention()
+	if err := retention.CheckChange(position); err != nil {
+		return nil, err // only the slots have an earlier winner
+	}
 	summaries, after := h.searchCaches.Load().summaries, (position-1)/scanStepLength*scanStepLength
 	summary, found := summaries.findValue(after)
 	if !found {
-		summary = &rangeSummary{after, after, map[pathHash]uint16{}, map[deletionKey]uint16{}, map[pathHash]offsetRange{}}
+		start := max(after, retention.GetLastExpired())
+		summary = &rangeSummary{after, start, start, map[pathHash]uint16{}, map[deletionKey]uint16{}, map[pathHash]offsetRange{}}
 	}
-	reader := blockReader{history: h, remaining: protocol.ReadBlocks{From: summary.through + 1, To: position}}
+	reader := blockReader{history: h, remaining: protocol.ReadBlocks{From: summary.through + 1, To: position}, isForWinners: true}
 	for summary.through < position {
 		source, err := reader.readBlock(ctx)
 		if err != nil {

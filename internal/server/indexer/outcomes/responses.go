@@ -2,8 +2,10 @@ package outcomes
 
 import (
 	"context"
+	"errors"
 	"sync"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -52,11 +54,13 @@ func (s *Service) sendChangeState(ctx context.Context, position uint64, query qu
 	}
 	defer close(batch.finished)
 	published, err := s.history.GetChange(ctx, position)
-	if err != nil {
+	state := &protocol.ChangeState{IsExpired: true}
+	if err == nil {
+		state = protocol.NewChangeState(0, published.Outcome, &published.Header, published.Segment) // hashes every operation
+	} else if !errors.Is(err, apierror.PositionExpired) {
 		s.responses.removeBatch(position)
 		return
 	}
-	state := protocol.NewChangeState(0, published.Outcome, &published.Header, published.Segment) // hashes every operation
 	s.responses.removeBatch(position)
 	noncesByAddress := map[protocol.Address][]uint64{}
 	for query := range batch.queries {

@@ -32,6 +32,9 @@ func (s *Store) checkLogFiles(reportedSizes map[*logFile]int64) {
 		} else if !disk.IsLossError(err) {
 			continue
 		}
+		if file.isTrimmed.Load() {
+			continue
+		}
 		if reportedSize, isReported := reportedSizes[file]; size < length && (!isReported || size < reportedSize) {
 			s.options.Logger.Error("a log file was deleted or truncated", "file", file.getName(), "size", size, "expected_size", length)
 			s.descriptors.dropFile(file.fileID)

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"math"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -12,7 +13,8 @@ const largeRecordMarginBytes = resumeBytes
 // GetMaxRecordBytes returns the payload size of the largest record for which the disk has space.
 // Only a full disk refuses a small one.
 func (s *Store) GetMaxRecordBytes() int64 {
-	return max(s.getFreeBytes()-largeRecordMarginBytes, largeRecordBytes)
+	space := s.measureSpace()
+	return max(int64(min(space.FreeBytes, math.MaxInt64))-int64(space.GetReserveBytes())-largeRecordMarginBytes, largeRecordBytes)
 }
 
 // refuseOversized reports the entries that do not fit the disk to the Listener, and returns the others.

@@ -20,6 +20,9 @@ func (l *appendingListener) HandleBatch(batch Batch) {
 	l.testStore.HandleBatch(batch)
 }
 
+// maxReserveBytes is the reserve of a large disk.
+const maxReserveBytes = 256 << 20
+
 func TestOversizedRecordStopsOnlyItsSegment(t *testing.T) {
 	const freeBytes = maxReserveBytes + largeRecordMarginBytes + 5*largeRecordBytes
 	files := vfs.NewMem()

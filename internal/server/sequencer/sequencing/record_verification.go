@@ -11,7 +11,7 @@ import (
 )
 
 // Health omits the segments that a log server has not learned of, and damage that it has not read.
-// So before a forced removal, the shard's running servers read every committed record between them.
+// So before a forced removal, the shard's running servers read between them every committed record that no checkpoint covers.
 
 const (
 	// verificationRetryInterval of silence makes the leader ask the next server.
@@ -29,6 +29,8 @@ type recordVerification struct {
 	// ranges has the unverified records of the segments through listedThrough.
 	ranges        []protocol.SegmentRange
 	listedThrough protocol.SegmentID
+	// listedCheckpoint was the committed checkpoint when ranges were listed.
+	listedCheckpoint uint64
 	// nonce changes with the first record of ranges.
 	nonce uint64
 	// lackedBy has the servers that failed to read that record, and holders those that have read any, with their boot IDs.
@@ -80,6 +82,9 @@ func (l *leader) verifyRemainingCopies(leaving cluster.Node) error {
 	switch {
 	case v.isComplete():
 		return nil
+	case len(v.ranges) > 0 && len(l.listPossibleHolders(v)) == 0 && v.listedCheckpoint != l.state.committed.Number:
+		v.ranges, v.listedThrough = nil, v.ranges[0].Segment-1 // the record may have been trimmed since it was listed
+		clear(v.lackedBy)
 	case len(v.ranges) > 0 && len(l.listPossibleHolders(v)) == 0:
 		v.expiresAt = 0 // the next request starts again, because the record may be repaired by then
 		return newLastCopyRefusal(leaving.Name,
@@ -141,12 +146,13 @@ func (l *leader) listNextRanges(v *recordVerification) {
 		}
 		l.completePage(v.shard, states)
 		for _, listed := range states.Page {
-			if committed := listed.GetCommitted(); listed.ID <= v.lastSegment && committed.Last >= listed.First {
-				v.ranges = append(v.ranges, protocol.SegmentRange{Segment: listed.ID, First: listed.First, Last: committed.Last, Anchor: committed})
+			first := l.state.committed.getCoveredPrefix(&listed).Last + 1
+			if committed := listed.GetCommitted(); listed.ID <= v.lastSegment && committed.Last >= first {
+				v.ranges = append(v.ranges, protocol.SegmentRange{Segment: listed.ID, First: first, Last: committed.Last, Anchor: committed})
 			}
 			v.listedThrough = listed.ID
 		}
-		v.nonce = l.config.Random.Uint64()
+		v.nonce, v.listedCheckpoint = l.config.Random.Uint64(), l.state.committed.Number
 		l.advanceVerification(v)
 	})
 }

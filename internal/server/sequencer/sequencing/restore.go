@@ -23,10 +23,12 @@ type tailSurvey struct {
 	// nextKey is that of the first segment row after page.
 	nextKey []byte
 	// page has segments of one shard.
-	page      []protocol.SegmentState
-	nonce     uint64
-	responses map[cluster.NodeID][]storedRecords
-	nextQuery time.Duration
+	page []protocol.SegmentState
+	// checkpoint is the committed one. The records that it covers count as held, because log servers trim them.
+	checkpoint coverage
+	nonce      uint64
+	responses  map[cluster.NodeID][]storedRecords
+	nextQuery  time.Duration
 	// unreadable has the log servers that failed to read a tail.
 	unreadable map[cluster.NodeID]bool
 	// shortSegments has each log's first segment that lacks cut records.
@@ -64,7 +66,7 @@ func (m *Machine) advanceRestore() (waitReason string) {
 	const prefix = "the cluster was restored from copies, and "
 	if m.takeover.survey == nil {
 		m.takeover.survey = &tailSurvey{
-			nextKey: []byte{prefixSegment}, shortSegments: map[protocol.LogID]protocol.SegmentTail{},
+			nextKey: []byte{prefixSegment}, checkpoint: m.state.committed, shortSegments: map[protocol.LogID]protocol.SegmentTail{},
 			unreadable: map[cluster.NodeID]bool{}, uncutHolders: map[cluster.NodeID]bool{}, acceptedLosses: map[string]bool{},
 			coverage: coverageScan{missing: map[protocol.SegmentID]missingRecord{}, scannedCut: m.state.lastCut},
 		}
@@ -141,7 +143,7 @@ func (s *tailSurvey) getLongestTail(index int) uint64 {
 
 // getIntactTail returns the record of survey.page[index] before the first that no response has. Peers repair each other's gaps.
 func (s *tailSurvey) getIntactTail(index int) uint64 {
-	for tail := s.page[index].First - 1; ; {
+	for tail := s.checkpoint.getCoveredPrefix(&s.page[index]).Last; ; {
 		previous := tail
 		for _, stored := range s.responses {
 			tail = stored[index].findRunEnd(tail)

@@ -33,6 +33,10 @@ func (s *state) applyRestore(store raftstore.Transaction, restore *command) erro
 	s.writeCounters(store)
 	s.writeRow(store, []byte{prefixView}, s.view)
 	s.setLoss(store, "")
+	if s.begun.Number != 0 {
+		clearCoverage(store, &s.begun) // its position may have been dropped
+		s.writeCheckpointState(store)
+	}
 	return nil
 }
 
@@ -113,7 +117,7 @@ func (s *state) reviveSegments(store raftstore.Reader, firstDeleted map[protocol
 			lacksHash[id] = true
 		}
 	}
-	for number := s.lastCut; len(lacksHash) > 0; number-- {
+	for number := s.lastCut; len(lacksHash) > 0 && number > s.committed.Cut; number-- {
 		cut, err := readCut(store, number)
 		if err != nil {
 			return err
@@ -124,6 +128,9 @@ func (s *state) reviveSegments(store raftstore.Reader, firstDeleted map[protocol
 				delete(lacksHash, entry.Segment)
 			}
 		}
+	}
+	for id := range lacksHash { // the earlier cuts may be trimmed
+		s.segments[id].CutHash = s.committed.getCoveredPrefix(&s.segments[id].SegmentState).Hash
 	}
 	return nil
 }

@@ -190,7 +190,7 @@ func (m *Machine) offerOutcome(receiver *subscription, sequence uint64, segment 
 	case sequence < receiver.Next:
 	case sequence > receiver.Next || client.isBlocked:
 		m.markBehind(receiver)
-	case segment == 0:
+	case segment == 0 && outcome.Status != protocol.StatusExpired:
 		fallthrough
 	case protocol.LacksConflicts(outcome):
 		receiver.source, receiver.sourcePosition = FromHistory, outcome.Position
