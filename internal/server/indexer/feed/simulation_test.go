@@ -242,7 +242,9 @@ func (s *simulation) HasCapacity(int) bool { return !s.isFull }
 func (s *simulation) GetReadableSlots(uint64) cluster.SlotSet { return cluster.SlotSet{} }
 
 func (s *simulation) StartCopy(slots cluster.SlotSet, peer cluster.NodeID) {
-	require.Equal(s.t, peerID, peer)
+	if peer != FromCheckpoint || s.machine.config.GetCheckpointPosition() == 0 {
+		require.Equal(s.t, peerID, peer)
+	}
 	require.Zero(s.t, s.copying.Intersect(slots))
 	s.copying = s.copying.Union(slots)
 	copied := makeHead(s.position, 0)
