@@ -86,6 +86,61 @@ linters:
             - github.com/civet-labs/cutlog/internal/access
             - github.com/civet-labs/cutlog/internal/server
             - github.com/civet-labs/cutlog/internal/tools/diff
+        # No role imports another, and the packages that roles share import none.
+        shared:
+          list-mode: lax
+          files: ["**/internal/server/**", "!$test",
+            "!**/server/aggregator/**", "!**/server/gateway/**", "!**/server/indexer/**",
+            "!**/server/logserver/**", "!**/server/resolver/**", "!**/server/sequencer/**"]
+          deny: &roles
+            - {pkg: github.com/civet-labs/cutlog/internal/server/aggregator, desc: it is another role}
+            - {pkg: github.com/civet-labs/cutlog/internal/server/gateway, desc: it is another role}
+            - {pkg: github.com/civet-labs/cutlog/internal/server/indexer, desc: it is another role}
+            - {pkg: github.com/civet-labs/cutlog/internal/server/logserver, desc: it is another role}
+            - {pkg: github.com/civet-labs/cutlog/internal/server/resolver, desc: it is another role}
+            - {pkg: github.com/civet-labs/cutlog/internal/server/sequencer, desc: it is another role}
+        aggregator:
+          list-mode: lax
+          files: ["**/server/aggregator/**", "!$test"]
+          deny: *roles
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/aggregator/
+        gateway:
+          list-mode: lax
+          files: ["**/server/gateway/**", "!$test"]
+          deny: *roles
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/gateway/
+        indexer:
+          list-mode: lax
+          files: ["**/server/indexer/**", "!$test"]
+          deny: *roles
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/indexer/
+            # An indexer embeds a resolver.
+            - github.com/civet-labs/cutlog/internal/server/resolver$
+        logserver:
+          list-mode: lax
+          files: ["**/server/logserver/**", "!$test"]
+          deny: *roles
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/logserver/
+        resolver:
+          list-mode: lax
+          files: ["**/server/resolver/**", "!$test"]
+          deny: *roles
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/resolver/
+            # A resolver aggregates in a cluster with fewer than two aggregators.
+            - github.com/civet-labs/cutlog/internal/server/aggregator/aggregation$
+        sequencer:
+          list-mode: lax
+          files: ["**/server/sequencer/**", "!$test"]
+          deny: *roles
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/
+            # The sequencers keep a copy of the indexers' list.
+            - github.com/civet-labs/cutlog/internal/server/indexer/undecodable$
         diff:
           list-mode: lax
           files: ["**/internal/tools/diff/**", "!$test"]

@@ -14,7 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
+	"github.com/civet-labs/cutlog/internal/server/spool"
 )
 
 const (

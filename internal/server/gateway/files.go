@@ -9,7 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
+	"github.com/civet-labs/cutlog/internal/server/spool"
 )
 
 // forbidActiveContent keeps a browser from running what an agent stored.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
 	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/spool"
 )
 
 const bodyLimitName = "request body length in bytes"

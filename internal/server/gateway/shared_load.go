@@ -10,7 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
-	"github.com/civet-labs/cutlog/internal/server/gateway/spool"
+	"github.com/civet-labs/cutlog/internal/server/spool"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/indexer/history"
+	"github.com/civet-labs/cutlog/internal/server/history"
 )
 
 // slotLookups implements history.Slots, from this indexer's slots if they are current, and otherwise from their owners.
