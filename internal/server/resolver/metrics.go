@@ -1,10 +1,13 @@
 package resolver
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 )
@@ -33,6 +36,12 @@ func (s *service) registerMetrics() {
 	}
 	s.metrics.rebuildCount = factory.NewCounter(prometheus.CounterOpts{
 		Name: "cutlog_resolver_rebuilds_total", Help: "Histories discarded as damaged or diverged.",
+	})
+	load.UncutTails.WatchOldestAge(func() time.Duration {
+		if current := s.instance.Load(); current != nil {
+			return current.getStatus().OldestUncutAge
+		}
+		return 0
 	})
 	addGauge := func(name, help string, getValue func(*instance, ordering.Status) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
