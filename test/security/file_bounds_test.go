@@ -35,7 +35,8 @@ func TestErrorAboutAFileOfTheLargestSizeIsShort(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	long := strings.Repeat("a", bounded.MaxConfigBytes-10)
-	for index, content := range []string{long, long + " = 1", "a = " + strings.Repeat("[", len(long)), "h " + long, "h zone=\x00" + long[10:]} {
+	contents := []string{long, long + " = 1", "a = " + strings.Repeat("[", len(long)), "h " + long, "h zone=\x00" + long[10:]}
+	for index, content := range contents {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "file"), []byte(content), 0o600))
 		for _, arguments := range []string{
 			"serve --cluster file --data-dir data", "cluster init prod --hosts-file file", "head --server https://127.0.0.1:1 --token-file file",
