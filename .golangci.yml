@@ -141,6 +141,62 @@ linters:
             - github.com/civet-labs/cutlog/internal/server/sequencer/
             # The sequencers keep a copy of the indexers' list.
             - github.com/civet-labs/cutlog/internal/server/indexer/undecodable$
+        # The sequencer's imports go one way: state and liveness, controller, cuts, segments, reconcile, status, sequencing.
+        sequencer-state:
+          list-mode: lax
+          files: ["**/sequencer/state/*.go", "**/sequencer/liveness/*.go", "!$test"]
+          deny: &sequencer [{pkg: github.com/civet-labs/cutlog/internal/server/sequencer/, desc: it is not in a lower layer of the sequencer}]
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/raftstore
+        sequencer-controller:
+          list-mode: lax
+          files: ["**/sequencer/controller/*.go", "!$test"]
+          deny: *sequencer
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/consensus
+            - github.com/civet-labs/cutlog/internal/server/sequencer/liveness
+            - github.com/civet-labs/cutlog/internal/server/sequencer/raftstore
+            - github.com/civet-labs/cutlog/internal/server/sequencer/state
+        sequencer-independent:
+          list-mode: lax
+          files: ["**/sequencer/cuts/*.go", "**/sequencer/checkpoints/*.go", "!$test"]
+          deny: *sequencer
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/controller
+            - github.com/civet-labs/cutlog/internal/server/sequencer/liveness
+            - github.com/civet-labs/cutlog/internal/server/sequencer/state
+        sequencer-segments:
+          list-mode: lax
+          files: ["**/sequencer/segments/*.go", "**/sequencer/takeover/*.go", "!$test"]
+          deny: *sequencer
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/consensus
+            - github.com/civet-labs/cutlog/internal/server/sequencer/controller
+            - github.com/civet-labs/cutlog/internal/server/sequencer/liveness
+            - github.com/civet-labs/cutlog/internal/server/sequencer/state
+            - github.com/civet-labs/cutlog/internal/server/sequencer/cuts
+        sequencer-reconcile:
+          list-mode: lax
+          files: ["**/sequencer/reconcile/*.go", "!$test"]
+          deny: *sequencer
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/consensus
+            - github.com/civet-labs/cutlog/internal/server/sequencer/controller
+            - github.com/civet-labs/cutlog/internal/server/sequencer/liveness
+            - github.com/civet-labs/cutlog/internal/server/sequencer/state
+            - github.com/civet-labs/cutlog/internal/server/sequencer/cuts
+            - github.com/civet-labs/cutlog/internal/server/sequencer/segments
+        sequencer-status:
+          list-mode: lax
+          files: ["**/sequencer/status/*.go", "!$test"]
+          deny: *sequencer
+          allow:
+            - github.com/civet-labs/cutlog/internal/server/sequencer/checkpoints
+            - github.com/civet-labs/cutlog/internal/server/sequencer/controller
+            - github.com/civet-labs/cutlog/internal/server/sequencer/liveness
+            - github.com/civet-labs/cutlog/internal/server/sequencer/reconcile
+            - github.com/civet-labs/cutlog/internal/server/sequencer/segments
+            - github.com/civet-labs/cutlog/internal/server/sequencer/state
         diff:
           list-mode: lax
           files: ["**/internal/tools/diff/**", "!$test"]
@@ -159,8 +215,8 @@ linters:
             - "**/internal/access/save/coordinator/*.go"
             - "**/internal/server/aggregator/aggregation/*.go"
             - "**/internal/server/logserver/replica/*.go"
-            - "**/internal/server/sequencer/consensus/*.go"
-            - "**/internal/server/sequencer/sequencing/*.go"
+            - "**/internal/server/sequencer/*/*.go"
+            - "!**/internal/server/sequencer/raftstore/*.go"
             - "**/internal/server/indexer/outcomes/delivery/*.go"
             - "**/internal/server/indexer/feed/*.go"
             - "**/internal/server/indexer/headquery/*.go"

@@ -39,7 +39,7 @@ which matters below 320 MiB of disk, and a writer that waits for a segment while
 | An outcome without a segment is completed from the history. | An expired outcome has neither a segment nor a position, so the lookup asked for position 0 (seed 5). | It is delivered as it is. |
 | Every leader commits the start of its term. | Each election of an idle cluster would have caused a checkpoint. | That command is no change. |
 
-The first three and the forced removal were found by reading, and not by a test. Half of the simulator's archive seeds now end in the release's final faults: lost commits, former voters, restores from copies,
+The first three, the forced removal and the last were found by reading, and have no test of their own. Half of the simulator's archive seeds now end in the release's final faults: lost commits, former voters, restores from copies,
 a moved voter, and the faults around one segment.
 
 ## Limits

@@ -10,8 +10,8 @@ import (
 )
 
 var backlogMutations = []mutation{
-	{"a new leader hides the closed segments that wait for a cut", sequencingDirectory + "leader.go",
-		"wasClosedBeforeTerm: live.Closed", "wasClosedBeforeTerm: false"},
+	{"a new leader hides the closed segments that wait for a cut", sequencerDirectory + "segments/controller.go",
+		"wasClosedBeforeTerm = true", "wasClosedBeforeTerm = false"},
 }
 
 // Few seeds end their faults with an election, and with a backlog that outlasts failoverTimeout.

@@ -10,7 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/node"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
 // restoreOldDisk models a copy of the files, which the node notices, or else a rollback of the device, which it does not.
@@ -91,7 +91,7 @@ func (s *simulation) injectFormerVoters() {
 	if len(formerVoters) >= minVoterCount && s.drawChance(0.5) { // one misses its removal, and keeps what the members had reported
 		copied = formerVoters[1:]
 		s.setRoleBlocks(formerVoters[0], 1)
-		s.runUntil(s.now + 2*sequencing.DownTimeout*time.Duration(oldView.ComputeControlStride()))
+		s.runUntil(s.now + 2*liveness.DownTimeout*time.Duration(oldView.ComputeControlStride()))
 	}
 	s.restartFormerVoters(formerVoters, copied, oldView)
 }
@@ -150,7 +150,7 @@ func (s *simulation) injectVoterMove() {
 	})
 	restart := crashProcesses(moved...)
 	s.blockRoutes(voters[1:2], voters[2:3], true)
-	s.runUntil(s.now + 2*sequencing.DownTimeout*time.Duration(s.newestView.ComputeControlStride()))
+	s.runUntil(s.now + 2*liveness.DownTimeout*time.Duration(s.newestView.ComputeControlStride()))
 	for _, p := range moved {
 		p.witness.Origin = protocol.OriginCopy
 	}

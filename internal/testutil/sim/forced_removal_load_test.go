@@ -6,7 +6,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
 func TestLastCopyCheckFinishesWhileAWriterReopens(t *testing.T) {
@@ -15,7 +15,7 @@ func TestLastCopyCheckFinishesWhileAWriterReopens(t *testing.T) {
 		s.addNodes(s.newAddition(cluster.LogServer, 1), func() bool { return false }, nil)
 		s.runUntil(s.now + 5*time.Second)
 		leaving.crash()
-		s.runUntil(s.now + 2*sequencing.DownTimeout)
+		s.runUntil(s.now + 2*liveness.DownTimeout)
 		request := &protocol.ControlRequest{ID: 1, Name: leaving.name, Force: true, RefusesLoss: true}
 		for range 3 { // the recovery, the verification and the removal
 			leader := s.findLeader()

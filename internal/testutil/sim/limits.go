@@ -10,14 +10,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/indexer/feed"
 	"github.com/civet-labs/cutlog/internal/server/logserver/replica"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/sequencing"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 )
 
 // limits holds the bounds on pages, batches and buffers. A seed shrinks some of them, so that
 // a history of a few hundred changes passes each one. A zero selects the production default.
 type limits struct {
 	logServer          replica.Limits
-	sequencer          sequencing.Limits
+	sequencer          controller.Limits
 	ordering           ordering.Config
 	retainedEntries    uint64
 	writer             writer.Config
@@ -43,7 +43,7 @@ func drawLimits(s *simulation) limits {
 			PullRanges: draw(1, 3), DamageRanges: draw(1), ResponseBytes: draw(1, 1000),
 			ReportBytes: draw(1, 500), ReportedHeaderBytes: draw(1, 100),
 		},
-		sequencer: sequencing.Limits{
+		sequencer: controller.Limits{
 			CutEntryCount: draw(1, 2), RecentEntryCount: draw(1, 20), MessageEntryCount: draw(1, 10), PageSegmentCount: draw(1, 3),
 			ReplayedCuts: draw(1, 10), SweptPerTick: draw(1), AutomaticRecoveries: draw(1, 2), DeferredCount: draw(1),
 		},

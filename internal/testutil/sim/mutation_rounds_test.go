@@ -7,6 +7,5 @@ var roundMutations = []mutation{
 	{"a standby aggregator never sends headers", "server/aggregator/aggregation/machine.go",
 		"if now < m.subscribedUntil[resolver] {", "if false {"},
 	{"a standby aggregator never gets headers", "server/logserver/replica/report.go", "r.standbyExpiry = now + round.Lease", ""},
-	{"liveness timeouts ignore the control stride", "server/sequencer/sequencing/liveness.go",
-		"m.config.Views.Get().ComputeControlStride()", "1"},
+	{"liveness timeouts ignore the control stride", sequencerDirectory + "liveness/tracker.go", "view.ComputeControlStride()", "1"},
 }

@@ -10,7 +10,7 @@ import (
 )
 
 var emptyNodeMutations = []mutation{
-	{"an empty node with a later copy's view stops a restore", "server/sequencer/sequencing/takeover.go",
+	{"an empty node with a later copy's view stops a restore", sequencerDirectory + "takeover/inspector.go",
 		"seen.Origin == protocol.OriginInPlace) {", "seen.Origin != protocol.OriginCopy) {"},
 }
 

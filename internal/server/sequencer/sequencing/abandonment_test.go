@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
 func TestAbandonedSegmentIsClosedAndItsWriterCanContinue(t *testing.T) {
@@ -23,7 +24,7 @@ func TestAbandonedSegmentIsClosedAndItsWriterCanContinue(t *testing.T) {
 	h.respondToSeal(serverA, 3)
 	h.respondToSeal(serverB, 3)
 	h.requestCut(opened.ID, 3)
-	require.Empty(t, h.waitForLeader().state.liveSegments)
+	require.Empty(t, h.waitForLeader().env.State.LiveSegments)
 	require.EqualValues(t, 4, h.rollSegment(opened, 3).First)
 }
 
@@ -33,7 +34,7 @@ func TestSegmentsOfASilentGatewayStayOpen(t *testing.T) {
 	h.requestLogState(&protocol.AcquireLog{Agent: "a", Writer: 1, Gateway: gateway})
 	opened := h.verifyGrant(h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1}))
 	reportAbandonment := func() []*protocol.Seal {
-		h.advanceTime(2 * DownTimeout)
+		h.advanceTime(2 * liveness.DownTimeout)
 		for _, replica := range opened.Replicas {
 			h.sendToLeader(protocol.AddressOf(replica.Node), &protocol.ReportAbandoned{Segments: []protocol.SegmentID{opened.ID}})
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 )
 
 var indexerAddress = protocol.AddressOf(indexerID)
@@ -51,7 +52,7 @@ func TestCutThatFollowsCloseIsClamped(t *testing.T) {
 		&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: opened.ID, End: 2, Acknowledgements: signEnd(opened, 2)},
 		&protocol.RequestCut{Tails: []protocol.SegmentTail{{Segment: opened.ID, Tail: 5}}})
 	requireGrantFrom(h, 3)
-	require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
+	require.EqualValues(t, 2, h.waitForLeader().env.State.LastPosition)
 }
 
 func TestIdleClusterProposesNothing(t *testing.T) {
@@ -66,7 +67,7 @@ func TestWatchObeysFlowControlAndExpires(t *testing.T) {
 	h := newHarness(t, 1)
 	opened, follower := h.openAgent("a"), h.findFollower()
 	h.sendTo(follower, indexerAddress, &protocol.WatchCuts{Next: 1, Through: 2})
-	require.Equal(t, h.waitForLeader().config.Self, takeOneMessage[*protocol.Cuts](h, indexerAddress).Leader)
+	require.Equal(t, h.waitForLeader().env.Self, takeOneMessage[*protocol.Cuts](h, indexerAddress).Leader)
 	for tail := range uint64(3) {
 		h.requestCut(opened.ID, tail+1)
 	}
@@ -81,10 +82,10 @@ func TestWatchObeysFlowControlAndExpires(t *testing.T) {
 func TestWatcherLearnsOfNewLeader(t *testing.T) {
 	h := newHarness(t, 1)
 	h.sendTo(h.findFollower(), indexerAddress, &protocol.WatchCuts{Next: 1})
-	h.stopNode(h.waitForLeader().config.Self)
+	h.stopNode(h.waitForLeader().env.Self)
 	leader := h.waitForLeader()
 	messages := takeMessages[*protocol.Cuts](h, indexerAddress)
-	require.Equal(t, leader.config.Self, messages[len(messages)-1].Leader)
+	require.Equal(t, leader.env.Self, messages[len(messages)-1].Leader)
 }
 
 func TestWipedSequencerServesTheSameHistoryFromDiskInBoundedPages(t *testing.T) {
@@ -103,13 +104,13 @@ func TestWipedSequencerServesTheSameHistoryFromDiskInBoundedPages(t *testing.T) 
 	expected := h.readAllCuts(h.waitForLeader())
 	require.Len(t, expected, cutCount)
 
-	wiped := h.findFollower().config.Self
+	wiped := h.findFollower().env.Self
 	delete(h.storages, wiped)
 	h.startNode(wiped)
-	h.waitUntil("the wiped sequencer has caught up", func() bool { return h.machines[wiped].state.lastCut == cutCount })
+	h.waitUntil("the wiped sequencer has caught up", func() bool { return h.machines[wiped].env.State.LastCut == cutCount })
 	h.takeCuts()
 	h.sendTo(h.machines[wiped], indexerAddress, &protocol.WatchCuts{Next: 1, Through: cutCount})
-	require.Greater(t, len(h.inboxes[indexerAddress]), agentCount*cutCount/(maxMessageEntryCount+agentCount))
+	require.Greater(t, len(h.inboxes[indexerAddress]), agentCount*cutCount/(controller.MaxMessageEntryCount+agentCount))
 	require.Equal(t, expected, h.takeCuts())
 }
 
@@ -120,8 +121,8 @@ func TestHeadQueryNeedsQuorum(t *testing.T) {
 	require.Equal(t, &protocol.HeadResponse{Nonce: 7, Position: 3}, takeOneMessage[*protocol.HeadResponse](h, indexerAddress))
 
 	leader := h.waitForLeader()
-	h.stopNode(h.findFollower().config.Self)
-	h.stopNode(h.findFollower().config.Self)
+	h.stopNode(h.findFollower().env.Self)
+	h.stopNode(h.findFollower().env.Self)
 	h.sendTo(leader, indexerAddress, &protocol.QueryHead{Nonce: 8})
 	h.advanceTime(2 * time.Second)
 	require.Empty(t, takeMessages[*protocol.HeadResponse](h, indexerAddress))
@@ -157,9 +158,9 @@ func TestSegmentPagesOmitNothing(t *testing.T) {
 	require.Equal(t, expected, listed)
 	require.ElementsMatch(t, expected[:2], query(protocol.QuerySegments{Shard: 1, IDs: []uint64{expected[0].ID, expected[1].ID, 999}}).Known)
 
-	h.stopNode(h.waitForLeader().config.Self)
-	h.startNode(follower.config.Self)
-	follower = h.machines[follower.config.Self]
+	h.stopNode(h.waitForLeader().env.Self)
+	h.startNode(follower.env.Self)
+	follower = h.machines[follower.env.Self]
 	h.advanceTime(time.Second)
 	require.Zero(t, query(protocol.QuerySegments{Shard: 1, After: 999, Nonce: 7}).ConfirmedNonce,
 		"a sequencer at the start gate may be behind")

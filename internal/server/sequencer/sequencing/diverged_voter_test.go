@@ -14,7 +14,7 @@ import (
 // startDivergedVoter returns a voter whose last committed entry, the empty first one of a term, an override has replaced.
 func (h *harness) startDivergedVoter() cluster.NodeID {
 	h.openAgent("a") // causes a checkpoint, so that the election causes none
-	lagging := h.waitForLeader().config.Self
+	lagging := h.waitForLeader().env.Self
 	h.stopNode(lagging)
 	h.waitForLeader()
 	survivors := slices.DeleteFunc(h.views.Get().ListVoters(), func(id cluster.NodeID) bool { return id == lagging })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/reconcile"
 )
 
 // startShardDrain opens agent "a", and begins to remove serverC.
@@ -55,7 +56,7 @@ func TestRemovalNeedsCurrentCompleteProofOfEveryMember(t *testing.T) {
 			h.startNode(serverA)
 			h.advanceTime(heartbeatInterval)
 		}, noProof},
-		"earlier round":     {func(h *harness, _ *protocol.Proof) { h.advanceTime(proofTimeout) }, noProof},
+		"earlier round":     {func(h *harness, _ *protocol.Proof) { h.advanceTime(reconcile.ProofTimeout) }, noProof},
 		"unlisted segments": {func(_ *harness, proof *protocol.Proof) { proof.ListedThrough = 0 }, "checked through segment 0 of 1"},
 		"missing records": {func(_ *harness, proof *protocol.Proof) {
 			proof.IncompleteSegments, proof.MissingRecords = 1, 3
@@ -65,7 +66,7 @@ func TestRemovalNeedsCurrentCompleteProofOfEveryMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			h, spare := startShardDrain(t)
 			h.closeAtTail(3)
-			h.advanceTime(membershipCheckInterval)
+			h.advanceTime(reconcile.MembershipCheckInterval)
 			proof := h.buildProof(serverA)
 			testCase.invalidate(h, proof)
 			h.sendToLeader(protocol.AddressOf(serverA), proof)
@@ -119,18 +120,18 @@ func TestForcedRemovalSealsAtOnce(t *testing.T) {
 func TestVoterIsNotRemovedDirectlyAfterAnotherDies(t *testing.T) {
 	h := newHarness(t, 1)
 	spare, leader := h.addNode("sequencer-4", markSpare), h.waitForLeader()
-	followers := slices.DeleteFunc([]cluster.NodeID{1, 2, 3}, func(id cluster.NodeID) bool { return id == leader.config.Self })
+	followers := slices.DeleteFunc([]cluster.NodeID{1, 2, 3}, func(id cluster.NodeID) bool { return id == leader.env.Self })
 	dead, leaving := followers[0], followers[1]
 	h.stopNode(dead)
 	h.requestCut(h.openAgent("a").ID, 3)
-	require.NoError(t, h.removeNode(leader.getNodeName(leaving)), "the last heartbeat of the dead voter is recent")
+	require.NoError(t, h.removeNode(leader.env.GetNodeName(leaving)), "the last heartbeat of the dead voter is recent")
 	h.advanceTime(10 * time.Second)
 	require.Equal(t, []cluster.NodeID{1, 2, 3, spare}, h.waitForLeader().node.GetStatus().Membership.Voters)
-	require.Contains(t, h.listProblems(), "its removal waits for "+leader.getNodeName(dead)+" to flush")
+	require.Contains(t, h.listProblems(), "its removal waits for "+leader.env.GetNodeName(dead)+" to flush")
 
 	h.startNode(dead)
 	h.waitUntil("the voter is removed", func() bool { return h.isRemoved(leaving) })
-	require.EqualValues(t, 3, h.machines[dead].state.lastPosition)
+	require.EqualValues(t, 3, h.machines[dead].env.State.LastPosition)
 }
 
 func TestVoterStaysUntilItHasSuccessor(t *testing.T) {

@@ -20,6 +20,6 @@ func TestSpareThatReturnsSucceedsARemovedVoter(t *testing.T) {
 
 	unneeded := h.addNode("sequencer-5", markSpare)
 	h.advanceTime(5 * time.Second)
-	require.NotContains(t, h.waitForLeader().state.view.ListVoters(), unneeded)
+	require.NotContains(t, h.waitForLeader().env.State.View.ListVoters(), unneeded)
 	require.Empty(t, h.listProblems())
 }

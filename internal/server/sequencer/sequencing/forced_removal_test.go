@@ -10,6 +10,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/reconcile"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 func (h *harness) forceRemoval(name string) error {
@@ -18,7 +21,7 @@ func (h *harness) forceRemoval(name string) error {
 
 // serveVerification responds as the servers in readable, which can read those sequences of every segment.
 func (h *harness) serveVerification(readable map[cluster.NodeID][]uint64) {
-	for end := h.now + 3*verificationRetryInterval; h.now < end; h.advanceTime(TickInterval) {
+	for end := h.now + 3*reconcile.VerificationRetryInterval; h.now < end; h.advanceTime(TickInterval) {
 		for _, server := range h.views.Get().ListShardServers(1) {
 			sequences, isServing := readable[server]
 			for _, request := range takeMessages[*protocol.VerifyRecords](h, protocol.AddressOf(server)) {
@@ -53,7 +56,7 @@ func startVerification(t *testing.T) *harness {
 	h.stopNode(serverA)
 	h.advanceTime(3 * time.Second)
 	require.ErrorContains(t, h.forceRemoval("logserver-1"), "are being recovered")
-	h.serveSeals(map[cluster.NodeID]string{serverB: "abc", serverC: "abc"}, fillTimeout)
+	h.serveSeals(map[cluster.NodeID]string{serverB: "abc", serverC: "abc"}, segments.FillTimeout)
 	h.requireVerificationWait("record 1 of segment 1")
 	return h
 }
@@ -67,9 +70,11 @@ func (h *harness) requireVerificationWait(expected string) {
 
 func TestForcedRemovalOfAPossibleLastHolderNeedsConsent(t *testing.T) {
 	for name, injectFault := range map[string]func(*harness){
-		"":                  func(*harness) {},
-		"open segment":      func(h *harness) { h.startNode(serverB) },
-		"stalled recovery":  func(h *harness) { h.advanceTime(longDownTimeout + rollGracePeriod + removalRecoveryTimeout) },
+		"":             func(*harness) {},
+		"open segment": func(h *harness) { h.startNode(serverB) },
+		"stalled recovery": func(h *harness) {
+			h.advanceTime(liveness.LongDownTimeout + segments.RollGracePeriod + segments.RemovalRecoveryTimeout)
+		},
 		"committed records": func(*harness) {},
 	} {
 		h := newHarness(t, 1)
@@ -81,7 +86,7 @@ func TestForcedRemovalOfAPossibleLastHolderNeedsConsent(t *testing.T) {
 		err := h.forceRemoval("logserver-1")
 		if readable, isRecovered := map[string][]uint64{"": {1}, "committed records": nil}[name]; isRecovered {
 			require.True(t, transport.IsRetryable(err), "the open segment is not recovered yet: %v", err)
-			h.serveSeals(map[cluster.NodeID]string{serverB: "a", serverC: "a"}, fillTimeout)
+			h.serveSeals(map[cluster.NodeID]string{serverB: "a", serverC: "a"}, segments.FillTimeout)
 			h.requireVerificationWait("record 1 of segment 1")
 			h.serveVerification(map[cluster.NodeID][]uint64{serverB: readable, serverC: readable})
 			err = h.forceRemoval("logserver-1")
@@ -124,7 +129,7 @@ func TestForcedRemovalDiscardsAnOutdatedVerification(t *testing.T) {
 		"the holder restarts":        func(h *harness) { h.startNode(serverB) },
 		"the holder stops":           func(h *harness) { h.stopNode(serverB) },
 		"the leaving server returns": func(h *harness) { h.startNode(serverA) },
-		"the operator gives up":      func(h *harness) { h.advanceTime(verificationIdleTimeout) },
+		"the operator gives up":      func(h *harness) { h.advanceTime(reconcile.VerificationIdleTimeout) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := startVerification(t)
@@ -132,7 +137,7 @@ func TestForcedRemovalDiscardsAnOutdatedVerification(t *testing.T) {
 			injectEvent(h)
 			h.advanceTime(2 * heartbeatInterval)
 			h.stopNode(serverA)
-			h.advanceTime(DownTimeout)
+			h.advanceTime(liveness.DownTimeout)
 			h.requireVerificationWait("record 1 of segment 1")
 		})
 	}
@@ -141,7 +146,7 @@ func TestForcedRemovalDiscardsAnOutdatedVerification(t *testing.T) {
 func TestForcedRemovalVerifiesEveryPage(t *testing.T) {
 	h := newHarness(t, 1)
 	h.addNode("logserver-4", nil)
-	h.waitForLeader().config.Limits.PageSegmentCount = 2
+	h.waitForLeader().env.Limits.PageSegmentCount = 2
 	h.stopNode(serverA)
 	h.advanceTime(3 * time.Second)
 	for index, cut := range []uint64{1, 1, 0, 0, 2} {
@@ -157,18 +162,18 @@ func TestForcedRemovalIgnoresStaleHealth(t *testing.T) {
 	h.addNode("logserver-4", nil)
 	staleHeartbeat := h.heartbeats[serverB]
 	h.stopNode(serverB)
-	h.advanceTime(2 * DownTimeout)
+	h.advanceTime(2 * liveness.DownTimeout)
 	require.Contains(t, h.openAgent("a").Replicas, protocol.Replica{Node: serverB})
 	machine := h.waitForLeader()
-	machine.leader.startRecovery(machine.state.segments[1])
-	h.serveSeals(map[cluster.NodeID]string{serverA: "a", serverC: "a"}, fillTimeout)
+	machine.leader.segments.Recoverer.StartRecovery(machine.env.State.Segments[1])
+	h.serveSeals(map[cluster.NodeID]string{serverA: "a", serverC: "a"}, segments.FillTimeout)
 	h.requireEnd("a")
 
 	// serverA loses its disk, which leaves the record on serverC only.
 	h.startNode(serverA)
 	h.heartbeats[serverA].Health.UnderReplicatedSegments = 1
 	h.stopNode(serverC)
-	h.advanceTime(2 * DownTimeout)
+	h.advanceTime(2 * liveness.DownTimeout)
 	require.True(t, transport.IsRetryable(h.forceRemoval("logserver-3")))
 	h.serveVerification(map[cluster.NodeID][]uint64{serverA: nil})
 	require.ErrorContains(t, h.forceRemoval("logserver-3"), "--accept-data-loss")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
@@ -16,7 +17,7 @@ func (h *harness) startBootstrappedVoter(id cluster.NodeID, bootstrapID string) 
 	h.views = cluster.NewViewHolder(view.Clone())
 	view.BootstrapIDs = []string{bootstrapID}
 	h.storages[id] = raftstoretest.NewMemoryStorage()
-	h.storages[id].Bootstrap(view.ListVoters(), MakeInitialRows(view))
+	h.storages[id].Bootstrap(view.ListVoters(), state.MakeInitialRows(view))
 	h.startNode(id)
 }
 
@@ -30,6 +31,6 @@ func TestVoterTellsItsOwnBootstrapDiskFromALaterBootstrap(t *testing.T) {
 	for bootstrapID, expected := range map[string]string{"second": offered.HistoryID, "later": ""} {
 		h.startBootstrappedVoter(2, bootstrapID)
 		h.machines[2].Step(h.now, protocol.AddressOf(1), &protocol.UpdateView{View: *offered})
-		require.Equal(t, expected, h.machines[2].config.Views.Get().HistoryID)
+		require.Equal(t, expected, h.machines[2].env.Views.Get().HistoryID)
 	}
 }

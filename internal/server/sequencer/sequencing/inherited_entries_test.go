@@ -19,7 +19,7 @@ func (h *harness) electLeaderWithUncommittedCut() (leader *Machine) {
 	opened, leader := h.openAgent("a"), h.waitForLeader()
 	var copied []cluster.NodeID
 	for _, id := range h.views.Get().ListVoters() {
-		if id != leader.config.Self {
+		if id != leader.env.Self {
 			copied = append(copied, id)
 			h.stopNode(id)
 		}
@@ -32,7 +32,7 @@ func (h *harness) electLeaderWithUncommittedCut() (leader *Machine) {
 	require.Len(h.t, leader.node.ListUnappliedCommands(), 1)
 	for _, id := range copied {
 		h.startNode(id)
-		h.machines[id].origin = protocol.OriginCopy
+		h.machines[id].takeover.SetOrigin(protocol.OriginCopy)
 		h.heartbeats[id].Witness = protocol.WitnessReport{HistoryID: h.views.Get().HistoryID, Origin: protocol.OriginCopy}
 	}
 	h.advanceTime(5 * time.Second)
@@ -73,7 +73,7 @@ func TestVotersOnCopiesPublishNoInheritedCutWhileTheyWait(t *testing.T) {
 
 // startWitnessOfAnotherTerm starts one of absentMembers, with a commit of a term that leader lacks.
 func (h *harness) startWitnessOfAnotherTerm(leader *Machine) {
-	laterPoint := leader.state.terms.progress.Last
+	laterPoint := leader.env.State.Terms.Progress.Last
 	laterPoint.TermID += 2
 	h.startNode(serverA)
 	h.heartbeats[serverA].Witness = protocol.WitnessReport{HistoryID: h.views.Get().HistoryID, Point: laterPoint}

@@ -25,7 +25,7 @@ func (h *harness) recordWitnessedPoint(id cluster.NodeID, machine *Machine) {
 // The indexer witnesses the term that the override begins. That term has no other command.
 func (h *harness) startSoleWitnessOfLostCommits() (returning cluster.NodeID) {
 	h.openAgent("a")
-	lagging := h.waitForLeader().config.Self
+	lagging := h.waitForLeader().env.Self
 	h.stopNode(lagging)
 	h.openAgent("b")
 	h.advanceTime(time.Second)
@@ -60,7 +60,7 @@ func (h *harness) restartAsDeclaredRestore() {
 		h.startNode(node.ID)
 		h.heartbeats[node.ID].Witness = report
 		if machine := h.machines[node.ID]; machine != nil {
-			machine.origin = report.Origin
+			machine.takeover.SetOrigin(report.Origin)
 		}
 	}
 	h.advanceTime(30 * time.Second)

@@ -8,6 +8,9 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/reconcile"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 func TestAgentWithALostChangeCannotSaveUntilTheChangeReturns(t *testing.T) {
@@ -20,7 +23,7 @@ func TestAgentWithALostChangeCannotSaveUntilTheChangeReturns(t *testing.T) {
 		h.advanceTime(time.Second)
 	}
 	require.NotEmpty(t, h.takeSeals(serverA), "the open segment must stop acknowledging")
-	require.Equal(t, lostSegmentCause, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: next.ID}).Waiting)
+	require.Equal(t, segments.LostSegmentCause, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 1, Previous: next.ID}).Waiting)
 	h.requestCut(lost.ID, 1)
 	require.EqualValues(t, 2, h.rollSegment(next, 1).First)
 }
@@ -38,16 +41,16 @@ func (h *harness) loseSegment() *protocol.OpenSegment {
 func TestNewLeaderOpensNoSegmentAfterALostChange(t *testing.T) {
 	h := newHarness(t, 1)
 	request := h.loseSegment()
-	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
-	h.stopNode(h.waitForLeader().config.Self)
+	require.Equal(t, segments.LostSegmentCause, h.requestLogState(request).Waiting)
+	h.stopNode(h.waitForLeader().env.Self)
 	h.advanceTime(2 * time.Second)
-	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
+	require.Equal(t, segments.LostSegmentCause, h.requestLogState(request).Waiting)
 
 	for _, voter := range h.views.Get().ListVoters() {
 		h.startNode(voter)
 	}
 	h.advanceTime(5 * time.Second)
-	require.Equal(t, lostSegmentCause, h.requestLogState(request).Waiting)
+	require.Equal(t, segments.LostSegmentCause, h.requestLogState(request).Waiting)
 	require.Contains(t, h.listProblems(), "shard 1 blocks 1 agents (a), whose saves may be lost")
 }
 
@@ -76,11 +79,11 @@ func TestShardWithALostChangeDrainsUnlessTheChangeHasReturned(t *testing.T) {
 			}
 			if testCase.isLeavingDown {
 				h.stopNode(serverC)
-				h.advanceTime(longDownTimeout)
+				h.advanceTime(liveness.LongDownTimeout)
 				servers = servers[:cluster.ReplicaCount]
 			}
 			for round := 0; round < 3 && !h.isRemoved(serverC); round++ {
-				h.advanceTime(membershipCheckInterval)
+				h.advanceTime(reconcile.MembershipCheckInterval)
 				for _, server := range servers {
 					proof := h.buildProof(server)
 					if server != testCase.holder {
@@ -88,7 +91,7 @@ func TestShardWithALostChangeDrainsUnlessTheChangeHasReturned(t *testing.T) {
 					}
 					h.sendToLeader(protocol.AddressOf(server), proof)
 				}
-				h.advanceTime(membershipCheckInterval)
+				h.advanceTime(reconcile.MembershipCheckInterval)
 			}
 			require.Equal(t, testCase.expectsRemoval, h.isRemoved(serverC), h.listProblems())
 		})

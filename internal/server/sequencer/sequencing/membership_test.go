@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/reconcile"
 )
 
 func markSpare(node *cluster.Node) { node.Spare = true }
@@ -128,11 +129,11 @@ func TestDeadSequencerIsReplacedOnSuitableHost(t *testing.T) {
 	h.requestCut(h.openAgent("a").ID, 3)
 	h.addNode("sequencer-4", func(node *cluster.Node) { node.Spare, node.Host = true, "sequencer-1" })
 	h.stopNode(3)
-	h.advanceTime(h.replaceAfter + 2*maxLeaderWarmup)
+	h.advanceTime(h.replaceAfter + 2*reconcile.MaxLeaderWarmup)
 	require.Contains(t, h.listProblems(), "sequencer-3 cannot be replaced: no spare sequencer")
 	spare := h.addNode("sequencer-5", markSpare)
 	h.waitForVoters(1, 2, spare)
-	require.EqualValues(t, 3, h.machines[spare].state.lastPosition)
+	require.EqualValues(t, 3, h.machines[spare].env.State.LastPosition)
 }
 
 func TestLeaderCanBeRemoved(t *testing.T) {
@@ -141,16 +142,16 @@ func TestLeaderCanBeRemoved(t *testing.T) {
 	added := h.addNode("sequencer-4", nil)
 	h.waitForVoters(1, 2, 3, added)
 	h.advanceTime(time.Second)
-	removed := h.waitForLeader().config.Self
-	h.drainNode(h.waitForLeader().getNodeName(removed))
+	removed := h.waitForLeader().env.Self
+	h.drainNode(h.waitForLeader().env.GetNodeName(removed))
 	h.waitForVoters(slices.DeleteFunc([]cluster.NodeID{1, 2, 3, added}, func(id cluster.NodeID) bool { return id == removed })...)
 	require.EqualValues(t, 1, h.openAgent("a").First)
 }
 
 func TestGroupRestartsDirectlyAfterVoterIsRemoved(t *testing.T) {
 	h := newHarness(t, 1)
-	spare, removed := h.addNode("sequencer-4", markSpare), h.findFollower().config.Self
-	h.drainNode(h.waitForLeader().getNodeName(removed))
+	spare, removed := h.addNode("sequencer-4", markSpare), h.findFollower().env.Self
+	h.drainNode(h.waitForLeader().env.GetNodeName(removed))
 	h.stopNode(removed)
 	remaining := slices.DeleteFunc([]cluster.NodeID{1, 2, 3, spare}, func(id cluster.NodeID) bool { return id == removed })
 	for _, id := range remaining {
@@ -195,5 +196,5 @@ func TestTagRequestsTakeEffectOnce(t *testing.T) {
 	}
 	require.NoError(t, h.submit((*Machine).PutTag, put))
 	require.NoError(t, h.submit((*Machine).DeleteTag, deletion))
-	require.Equal(t, map[string]uint64{"v1": 2}, h.waitForLeader().state.tags)
+	require.Equal(t, map[string]uint64{"v1": 2}, h.waitForLeader().env.State.Tags)
 }

@@ -40,7 +40,7 @@ func TestUnprovedEndIsReplacedByRecovery(t *testing.T) {
 				h.respondToSeal(serverA, 2)
 				h.respondToSeal(serverB, 2)
 				takeOneMessage[*protocol.LogState](h, clientAddress)
-				require.EqualValues(t, 2, h.waitForLeader().state.segments[opened.ID].End)
+				require.EqualValues(t, 2, h.waitForLeader().env.State.Segments[opened.ID].End)
 			})
 		}
 	}

@@ -49,14 +49,14 @@ func TestInvalidRequestsChangeNothing(t *testing.T) {
 	} {
 		require.Contains(t, h.requestLogState(request).Waiting, "invalid")
 	}
-	require.Len(t, h.waitForLeader().state.logs, 1)
+	require.Len(t, h.waitForLeader().env.State.Logs, 1)
 	require.False(t, h.getLastSegment().Closed)
 }
 
 func TestFollowerRedirects(t *testing.T) {
 	h := newHarness(t, 1)
 	h.sendTo(h.findFollower(), clientAddress, &protocol.AcquireLog{Agent: "a", Writer: 1})
-	require.Equal(t, h.waitForLeader().config.Self, takeOneMessage[*protocol.Redirect](h, clientAddress).Leader)
+	require.Equal(t, h.waitForLeader().env.Self, takeOneMessage[*protocol.Redirect](h, clientAddress).Leader)
 }
 
 func TestSimultaneousOpensWithRetriesAreProposedOnceAndSpreadEvenly(t *testing.T) {
@@ -75,7 +75,7 @@ func TestSimultaneousOpensWithRetriesAreProposedOnceAndSpreadEvenly(t *testing.T
 	require.Len(t, takeMessages[*protocol.LogState](h, clientAddress), 2*agentCount)
 	require.EqualValues(t, 2*agentCount, leader.node.GetStatus().Applied-appliedBefore)
 	for shard := range cluster.ShardID(shardCount) {
-		require.Equal(t, agentCount/shardCount, leader.state.openCounts[shard+1])
+		require.Equal(t, agentCount/shardCount, leader.env.State.OpenCounts[shard+1])
 	}
 }
 
@@ -166,7 +166,7 @@ func TestUnknownPreviousSegmentOpensNothing(t *testing.T) {
 	h := newHarness(t, 1)
 	require.True(t, h.requestLogState(&protocol.AcquireLog{Agent: "a", Writer: 1}).Owned)
 	h.sendToLeader(clientAddress, &protocol.OpenSegment{Agent: "a", Writer: 1, Previous: math.MaxUint64})
-	require.Zero(t, h.waitForLeader().totals.Recoveries)
-	require.Zero(t, h.waitForLeader().state.lastSegment)
+	require.Zero(t, h.waitForLeader().env.Totals.Recoveries)
+	require.Zero(t, h.waitForLeader().env.State.LastSegment)
 	require.Contains(t, takeOneMessage[*protocol.LogState](h, clientAddress).Waiting, "was never opened")
 }

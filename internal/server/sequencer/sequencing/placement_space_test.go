@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
 func (h *harness) setMaxRecordBytes(maxBytes uint64, servers ...cluster.NodeID) {
@@ -26,7 +27,7 @@ func TestRecordGetsASegmentOnlyWhereItFitsOnTwoDisks(t *testing.T) {
 	second := h.views.Get().Shards[1].Members
 	h.setMaxRecordBytes(request.RecordBytes-1, serverB, serverC, second[0])
 	h.stopNode(second[1])
-	h.advanceTime(DownTimeout)
+	h.advanceTime(liveness.DownTimeout)
 	require.Equal(t, "no shard has two usable log servers; down, stopping or full: logserver-5; "+
 		"too full for a change of 12.0 MiB: logserver-2, logserver-3, logserver-4", h.requestLogState(request).Waiting)
 	require.Equal(t, request.Previous, h.getLastSegment().ID)

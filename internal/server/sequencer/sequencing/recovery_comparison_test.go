@@ -11,6 +11,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 // makePrefix takes one letter for each record.
@@ -49,7 +51,7 @@ func (h *harness) serveSealsOf(server cluster.NodeID, records map[cluster.NodeID
 
 func (h *harness) requireEnd(records string) {
 	h.t.Helper()
-	closed := h.waitForLeader().state.segments[1]
+	closed := h.waitForLeader().env.State.Segments[1]
 	require.True(h.t, closed.Closed)
 	require.Equal(h.t, makePrefix(records), closed.GetCommitted())
 }
@@ -64,19 +66,19 @@ func TestRecoveryKeepsEveryPrefixThatTwoReplicasMayShare(t *testing.T) {
 	} {
 		h, _ := fenceWriter(t)
 		records := map[cluster.NodeID]string{serverA: testCase.a, serverB: testCase.b}
-		h.serveSeals(records, 3*fillTimeout)
+		h.serveSeals(records, 3*segments.FillTimeout)
 		require.False(t, h.getLastSegment().Closed, "the third replica may share either continuation")
 		require.Contains(t, h.requestLogState(&protocol.OpenSegment{Agent: "a", Writer: 2}).Waiting, "logserver-3")
 
 		records[serverC] = testCase.c
-		h.serveSeals(records, 3*fillTimeout)
+		h.serveSeals(records, 3*segments.FillTimeout)
 		h.requireEnd(testCase.expected)
 	}
 }
 
 func TestRecoveryOfReplicasThatAgreeNeedsOnlyTwo(t *testing.T) {
 	h, _ := fenceWriter(t)
-	h.serveSeals(map[cluster.NodeID]string{serverA: "abc", serverB: "abcde"}, fillTimeout)
+	h.serveSeals(map[cluster.NodeID]string{serverA: "abc", serverB: "abcde"}, segments.FillTimeout)
 	h.requireEnd("abcde")
 }
 
@@ -85,11 +87,11 @@ func TestAmbiguousRecoveryDoesNotWaitForADeadServerThatDrains(t *testing.T) {
 	h.addNode("logserver-9", func(node *cluster.Node) { node.Spare = true })
 	h.stopNode(serverC)
 	records := map[cluster.NodeID]string{serverA: "aX", serverB: "aY"}
-	h.serveSeals(records, 2*longDownTimeout)
+	h.serveSeals(records, 2*liveness.LongDownTimeout)
 	require.False(t, h.getLastSegment().Closed)
 
 	require.NoError(t, h.removeNode("logserver-3"))
-	h.serveSeals(records, 3*fillTimeout)
+	h.serveSeals(records, 3*segments.FillTimeout)
 	h.requireEnd("a")
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 func TestReplicaThatDroppedRecordsProvesNoEnd(t *testing.T) {
@@ -16,13 +17,13 @@ func TestReplicaThatDroppedRecordsProvesNoEnd(t *testing.T) {
 	h.sendToLeader(protocol.AddressOf(serverA), &protocol.Sealed{
 		Segment: opened.ID, Attempt: h.takeSeals(serverA)[0].Attempt, Boot: h.heartbeats[serverA].Boot, HasDroppedRecords: true,
 	})
-	h.serveSeals(map[cluster.NodeID]string{serverB: ""}, 3*fillTimeout)
+	h.serveSeals(map[cluster.NodeID]string{serverB: ""}, 3*segments.FillTimeout)
 	require.Equal(t, opened.ID, h.getLastSegment().ID)
 	require.False(t, h.getLastSegment().Closed)
 	err := h.submit((*Machine).RemoveNode, protocol.ControlRequest{Name: "logserver-3", Force: true, RefusesLoss: true})
 	require.ErrorContains(t, err, "--accept-data-loss")
 
 	h.startNode(serverC)
-	h.serveSeals(map[cluster.NodeID]string{serverB: "", serverC: "ab"}, 3*fillTimeout)
+	h.serveSeals(map[cluster.NodeID]string{serverB: "", serverC: "ab"}, 3*segments.FillTimeout)
 	h.requireEnd("ab")
 }

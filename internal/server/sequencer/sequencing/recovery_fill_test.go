@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 func TestTailThatCannotBeCopiedIsDroppedOnlyIfItWasNeverAcknowledged(t *testing.T) {
@@ -15,13 +16,13 @@ func TestTailThatCannotBeCopiedIsDroppedOnlyIfItWasNeverAcknowledged(t *testing.
 		if hasRestarted {
 			h.startNode(serverC)
 		}
-		for end := h.now + 4*fillTimeout; h.now < end; h.advanceTime(TickInterval) {
+		for end := h.now + 4*segments.FillTimeout; h.now < end; h.advanceTime(TickInterval) {
 			h.serveSealsOf(serverA, map[cluster.NodeID]string{serverA: "ab"})
 			h.serveSealsOf(serverB, map[cluster.NodeID]string{serverB: "a"})
 			h.serveSealsOf(serverC, map[cluster.NodeID]string{serverC: "a"})
 		}
 		if hasRestarted {
-			require.False(t, h.waitForLeader().state.segments[1].Closed, "the restarted replica may have lost the second record")
+			require.False(t, h.waitForLeader().env.State.Segments[1].Closed, "the restarted replica may have lost the second record")
 		} else {
 			h.requireEnd("a")
 		}

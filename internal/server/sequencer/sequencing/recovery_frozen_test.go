@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 // serveSealsWithoutFill responds as serverA with two records, and as serverC, which cannot copy the second.
@@ -24,7 +25,7 @@ func openFrozenSegment(t *testing.T) (*harness, protocol.Segment) {
 	opened := h.openAgent("a")
 	h.stopNode(serverB)
 	h.startNode(serverC)
-	h.serveSealsWithoutFill(rollGracePeriod + 4*fillTimeout)
+	h.serveSealsWithoutFill(segments.RollGracePeriod + 4*segments.FillTimeout)
 	require.True(t, h.getLastSegment().IsFrozen)
 	return h, opened
 }
@@ -34,8 +35,7 @@ func (h *harness) completeFill() {
 	records := map[cluster.NodeID]string{serverA: "ab", serverC: "a"}
 	h.waitUntil("two replicas hold the second record", func() bool {
 		h.serveSeals(records, TickInterval)
-		r := h.waitForLeader().state.segments[1].leader.recovery
-		return r.phase == phaseCutting && r.end == makePrefix("ab")
+		return segments.GetPartialEnd(h.waitForLeader().env.State.Segments[1]) == makePrefix("ab")
 	})
 }
 
@@ -53,11 +53,11 @@ func TestWriterRollsFrozenSegmentOnlyAtAnEndThatAReplicaHolds(t *testing.T) {
 	h.completeFill()
 	for _, records := range []string{"X", "aX", "abc"} {
 		h.sendToLeader(clientAddress, makeSignedRoll(opened, records))
-		require.False(t, h.waitForLeader().state.segments[opened.ID].Closed, records)
+		require.False(t, h.waitForLeader().env.State.Segments[opened.ID].Closed, records)
 	}
 	takeMessages[*protocol.LogState](h, clientAddress)
 	require.EqualValues(t, 3, h.verifyGrant(h.requestLogState(makeSignedRoll(opened, "ab"))).First)
-	closed := h.waitForLeader().state.segments[opened.ID]
+	closed := h.waitForLeader().env.State.Segments[opened.ID]
 	require.Equal(t, makePrefix("ab"), closed.GetCommitted())
 	require.Zero(t, closed.Cut, "no resolver has requested a cut")
 }
@@ -66,22 +66,22 @@ func TestFrozenSegmentIsNotCutWhileItsWritersEndIsProposed(t *testing.T) {
 	h, opened := openFrozenSegment(t)
 	h.completeFill()
 	machine := h.waitForLeader()
-	frozen := machine.state.segments[opened.ID]
-	require.True(t, frozen.leader.recovery.canCommit())
+	frozen := machine.env.State.Segments[opened.ID]
+	require.NotZero(t, segments.GetPartialEnd(frozen))
 	machine.Step(h.now, clientAddress, makeSignedRoll(opened, "ab"))
-	require.False(t, frozen.leader.recovery.canCommit())
+	require.Zero(t, segments.GetPartialEnd(frozen))
 }
 
 func TestSharedPrefixOfFrozenSegmentIsCutWhenTheFillFails(t *testing.T) {
 	h, _ := openFrozenSegment(t)
 	h.requestPrefix("a")
-	h.serveSealsWithoutFill(3 * fillTimeout)
+	h.serveSealsWithoutFill(3 * segments.FillTimeout)
 	last := h.getLastSegment()
 	require.Equal(t, makePrefix("a"), last.GetCutPrefix())
 	require.False(t, last.Closed, "the second record may be acknowledged")
 
 	h.requestPrefix("ab")
-	h.serveSeals(map[cluster.NodeID]string{serverA: "ab", serverC: "a"}, 6*fillTimeout)
+	h.serveSeals(map[cluster.NodeID]string{serverA: "ab", serverC: "a"}, 6*segments.FillTimeout)
 	last = h.getLastSegment()
 	require.Equal(t, makePrefix("ab"), last.GetCutPrefix())
 }
@@ -99,7 +99,7 @@ func (h *harness) rollFrozenSegment(opened protocol.Segment, records string, ser
 func TestWriterRollsFrozenSegmentBelowAnUnacknowledgedRecord(t *testing.T) {
 	h, opened := openFrozenSegment(t)
 	records := map[cluster.NodeID]string{serverA: "abcd", serverC: "a"}
-	h.serveSeals(records, 4*fillTimeout)
+	h.serveSeals(records, 4*segments.FillTimeout)
 	require.Equal(t, "abcd", records[serverC])
 	h.rollFrozenSegment(opened, "abc", func(duration time.Duration) { h.serveSeals(records, duration) })
 }
@@ -121,9 +121,9 @@ func TestWriterRollsFrozenSegmentWhenTheFillFails(t *testing.T) {
 				h.requestPrefix("a")
 				h.advanceTime(300 * time.Millisecond)
 			}
-			require.Zero(t, h.waitForLeader().state.lastPosition, "no resolver may be able to read the second record")
+			require.Zero(t, h.waitForLeader().env.State.LastPosition, "no resolver may be able to read the second record")
 			unblockCut(h)
-			require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
+			require.EqualValues(t, 2, h.waitForLeader().env.State.LastPosition)
 		})
 	}
 }
@@ -139,6 +139,6 @@ func TestClosedFrozenSegmentIsCutOnlyAtAPrefixOfItsEnd(t *testing.T) {
 			h.serveSealsOf(serverC, map[cluster.NodeID]string{serverC: "XYZ"})
 			h.advanceTime(300 * time.Millisecond)
 		}
-		require.Equal(t, expectedPosition, h.waitForLeader().state.lastPosition, requested)
+		require.Equal(t, expectedPosition, h.waitForLeader().env.State.LastPosition, requested)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
@@ -23,7 +24,7 @@ func TestKnownIssueDisconnectedGoClientLosesItsSegment(t *testing.T) {
 func TestKnownIssueBrokenWriterAndLostDiskDropAChange(t *testing.T) {
 	h, opened := fenceWriter(t)
 	h.startNode(serverC) // it had acknowledged X
-	h.serveSeals(map[cluster.NodeID]string{serverA: "aX", serverB: "aY", serverC: ""}, 3*fillTimeout)
-	end := h.waitForLeader().state.segments[opened.ID].GetCommitted()
+	h.serveSeals(map[cluster.NodeID]string{serverA: "aX", serverB: "aY", serverC: ""}, 3*segments.FillTimeout)
+	end := h.waitForLeader().env.State.Segments[opened.ID].GetCommitted()
 	knownissue.ExpectFailure(t, end == makePrefix("aX"), "a change that two replicas acknowledged is published", end)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 func (h *harness) requestPrefix(records string) {
@@ -23,10 +24,10 @@ func TestRecordIsCutWhileItsOtherHolderIsDownAndNoOtherChainFollows(t *testing.T
 	h.stopNode(serverB)
 	h.startNode(serverC)
 	records := map[cluster.NodeID]string{serverA: "aY", serverC: ""}
-	h.serveSeals(records, rollGracePeriod+4*fillTimeout)
+	h.serveSeals(records, segments.RollGracePeriod+4*segments.FillTimeout)
 	require.Equal(t, "aY", records[serverC])
 	h.requestPrefix("aX")
-	h.serveSeals(records, 3*fillTimeout)
+	h.serveSeals(records, 3*segments.FillTimeout)
 	requireOnlyCut := func() {
 		last := h.getLastSegment()
 		require.False(t, last.Closed)
@@ -35,7 +36,7 @@ func TestRecordIsCutWhileItsOtherHolderIsDownAndNoOtherChainFollows(t *testing.T
 	requireOnlyCut()
 
 	// Before serverC lost its disk, it had agreed with serverB on other records.
-	h.stopNode(h.waitForLeader().config.Self)
+	h.stopNode(h.waitForLeader().env.Self)
 	h.advanceTime(2 * time.Second)
 	h.requestPrefix("aXZ")
 	h.sendToLeader(clientAddress, &protocol.ReleaseSegment{Agent: "a", Writer: 1, Segment: 1, End: 3, Acknowledgements: signEnd(opened, 3)})
@@ -43,7 +44,7 @@ func TestRecordIsCutWhileItsOtherHolderIsDownAndNoOtherChainFollows(t *testing.T
 
 	h.startNode(serverB)
 	records[serverB] = "aY"
-	h.serveSeals(records, rollGracePeriod+4*fillTimeout)
+	h.serveSeals(records, segments.RollGracePeriod+4*segments.FillTimeout)
 	require.True(t, h.getLastSegment().Closed)
 }
 
@@ -53,7 +54,7 @@ func TestHeldTailThatNoResolverRepeatsIsNotCut(t *testing.T) {
 	h.requestCut(h.rollSegment(first, 1).ID, 2)
 	h.advanceTime(2 * time.Second)
 	h.requestCut(first.ID, 1)
-	require.EqualValues(t, 1, h.waitForLeader().state.lastPosition)
+	require.EqualValues(t, 1, h.waitForLeader().env.State.LastPosition)
 }
 
 func TestFrozenSegmentWithThreeDifferentTailsIsClosed(t *testing.T) {
@@ -62,11 +63,11 @@ func TestFrozenSegmentWithThreeDifferentTailsIsClosed(t *testing.T) {
 	h.stopNode(serverB)
 	h.startNode(serverC)
 	records := map[cluster.NodeID]string{serverA: "XX", serverC: "Y"}
-	h.serveSeals(records, rollGracePeriod+4*fillTimeout)
+	h.serveSeals(records, segments.RollGracePeriod+4*segments.FillTimeout)
 	require.True(t, h.getLastSegment().IsFrozen)
 
 	h.startNode(serverB)
 	records[serverB] = "ZZZ"
-	h.serveSeals(records, 6*fillTimeout)
+	h.serveSeals(records, 6*segments.FillTimeout)
 	require.True(t, h.getLastSegment().Closed)
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
 )
 
 // fenceWriter opens agent "a" as writer 1, and lets writer 2 ask for the next segment.
@@ -40,7 +42,7 @@ func TestFencedWriterCannotRollOrReleaseAtAnUnprovedEnd(t *testing.T) {
 	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 2, Segment: opened.ID}).Closed)
 	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 3, Segment: opened.ID}).Closed)
 	require.False(t, h.requestLogState(&protocol.ProbeRoll{Agent: "a", Writer: 1, Segment: opened.ID}).Owned)
-	require.True(t, h.waitForLeader().state.describeLog("a").Recovering)
+	require.True(t, h.waitForLeader().env.State.DescribeLog("a").Recovering)
 }
 
 func TestReplacedWriterReleasesItsSegmentWithoutAnyReplica(t *testing.T) {
@@ -73,7 +75,7 @@ func TestRecoveryRestartsWhenTheLongestTailIsGone(t *testing.T) {
 	h, opened := fenceWriter(t)
 	oldAttempt := h.respondToSeal(serverA, 9).Attempt
 	h.respondToSeal(serverB, 5)
-	h.advanceTime(2 * fillTimeout)
+	h.advanceTime(2 * segments.FillTimeout)
 	h.sendToLeader(protocol.AddressOf(serverA),
 		&protocol.Sealed{Segment: opened.ID, Attempt: oldAttempt, Boot: opened.Replicas[0].Boot, Tail: 9})
 	h.respondToSeal(serverB, 5)
@@ -83,7 +85,7 @@ func TestRecoveryRestartsWhenTheLongestTailIsGone(t *testing.T) {
 
 func TestNewLeaderRecoversFencedSegmentUnasked(t *testing.T) {
 	h, _ := fenceWriter(t)
-	h.stopNode(h.waitForLeader().config.Self)
+	h.stopNode(h.waitForLeader().env.Self)
 	h.advanceTime(2 * time.Second)
 	h.respondToSeal(serverA, 3)
 	h.respondToSeal(serverB, 3)
@@ -97,8 +99,8 @@ func TestAutomaticRecoveryDelays(t *testing.T) {
 		inject        func(*harness)
 		expectedDelay time.Duration
 	}{
-		"one replica restarted": {func(h *harness) { h.startNode(serverA) }, rollGracePeriod},
-		"one replica long down": {func(h *harness) { h.stopNode(serverA) }, longDownTimeout + rollGracePeriod},
+		"one replica restarted": {func(h *harness) { h.startNode(serverA) }, segments.RollGracePeriod},
+		"one replica long down": {func(h *harness) { h.stopNode(serverA) }, liveness.LongDownTimeout + segments.RollGracePeriod},
 		"quorum gone":           {func(h *harness) { h.startNode(serverA); h.startNode(serverB) }, 0},
 	}
 	for name, testCase := range cases {
@@ -117,11 +119,11 @@ func TestAutomaticRecoveryKeepsTheOwnerAndLosesRaceWithRoll(t *testing.T) {
 	h := newHarness(t, 1)
 	opened := h.openAgent("a")
 	h.startNode(serverA)
-	h.advanceTime(rollGracePeriod + time.Second)
+	h.advanceTime(segments.RollGracePeriod + time.Second)
 	h.respondToSeal(serverB, 6)
 	require.EqualValues(t, 5, h.rollSegment(opened, 4).First)
 	h.respondToSeal(serverC, 6)
-	require.EqualValues(t, 4, h.waitForLeader().state.segments[opened.ID].End)
+	require.EqualValues(t, 4, h.waitForLeader().env.State.Segments[opened.ID].End)
 }
 
 func TestSweepLeavesSegmentsThatItCannotImprove(t *testing.T) {
@@ -160,10 +162,10 @@ func TestOpenSegmentsMoveToEmptyShard(t *testing.T) {
 	for index := range agentCount {
 		h.openAgent(fmt.Sprintf("agent-%d", index), 9)
 	}
-	for end := h.now + 2*rebalanceDelay; h.now < end; h.advanceTime(TickInterval) {
+	for end := h.now + 2*segments.RebalanceDelay; h.now < end; h.advanceTime(TickInterval) {
 		for _, seal := range h.takeSeals(serverA) {
 			require.EqualValues(t, 2, h.rollSegment(seal.Segment, 0).Shard)
 		}
 	}
-	require.InDelta(t, 2*agentCount/5, h.waitForLeader().state.openCounts[2], 5)
+	require.InDelta(t, 2*agentCount/5, h.waitForLeader().env.State.OpenCounts[2], 5)
 }

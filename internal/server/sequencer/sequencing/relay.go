@@ -26,7 +26,7 @@ func (s relaySender) Send(to protocol.Address, message protocol.Message) bool {
 
 // handleRelayRequest relies on the relay's check of the token, unless the relay has missed a revocation.
 func (m *Machine) handleRelayRequest(relay cluster.NodeID, request *protocol.RelayRequest) {
-	if relay != 0 && request.Request != nil && int(request.RevokedTokenCount) >= len(m.state.view.RevokedTokens) {
+	if relay != 0 && request.Request != nil && int(request.RevokedTokenCount) >= len(m.env.State.View.RevokedTokens) {
 		m.routeToLeader(protocol.AddressOf(relay)<<relayShift|request.Client&clientAddressMask, request.Request)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
 // Each removal must end before the next begins, because `cutlog node remove` waits for it.
@@ -32,16 +34,16 @@ func TestLostIndexersAndResolversAreRemovedOneAtATime(t *testing.T) {
 				for _, id := range lost {
 					h.stopNode(id)
 				}
-				h.advanceTime(DownTimeout)
+				h.advanceTime(liveness.DownTimeout)
 				addNodes(cluster.Indexer, 11, counts.addedIndexers)
 				addNodes(cluster.Resolver, 11, counts.addedResolvers)
 				if isReversed {
 					slices.Reverse(lost)
 				}
 				for _, id := range lost {
-					require.NoError(t, h.removeNode(h.waitForLeader().getNodeName(id)))
-					h.advanceTime(longDownTimeout)
-					require.True(t, h.waitForLeader().isRemoved(id), h.listProblems())
+					require.NoError(t, h.removeNode(h.waitForLeader().env.GetNodeName(id)))
+					h.advanceTime(liveness.LongDownTimeout)
+					require.True(t, h.waitForLeader().env.State.IsRemoved(id), h.listProblems())
 				}
 				require.Empty(t, h.views.Get().SubstituteResolvers)
 				require.False(t, slices.ContainsFunc(h.views.Get().Groups, cluster.Group.IsAcquiring))
@@ -63,13 +65,13 @@ func TestSubstituteResolvesUntilTheResolversProveTheirHistory(t *testing.T) {
 		h.advanceTime(duration)
 		require.Equal(t, slices.Concat(regular, expected), h.views.Get().ListResolvers())
 	}
-	requireSubstitutesAfter(longDownTimeout / 2)
-	requireSubstitutesAfter(2*longDownTimeout, indexers[5])
+	requireSubstitutesAfter(liveness.LongDownTimeout / 2)
+	requireSubstitutesAfter(2*liveness.LongDownTimeout, indexers[5])
 	h.stopNode(indexers[5])
-	requireSubstitutesAfter(2*longDownTimeout, indexers[5], indexers[4])
+	requireSubstitutesAfter(2*liveness.LongDownTimeout, indexers[5], indexers[4])
 
 	h.heartbeats = heartbeats
-	requireSubstitutesAfter(longDownTimeout, indexers[5], indexers[4])
+	requireSubstitutesAfter(liveness.LongDownTimeout, indexers[5], indexers[4])
 	for _, id := range regular {
 		h.heartbeats[id].Health.Position = 3
 	}
@@ -81,11 +83,11 @@ func TestResolverThatAViewDisplacesContinuesUntilTheOthersProveTheirHistory(t *t
 	h.requestCut(h.openAgent("a").ID, 3)
 	h.advanceTime(time.Second)
 	l := h.waitForLeader().leader
-	indexers := l.state.view.ListNodes(cluster.Indexer)
+	indexers := l.term.State.View.ListNodes(cluster.Indexer)
 	splitGroups := func(firstGroupSize int) {
-		view := l.cloneNextView()
+		view := l.term.State.CloneNextView()
 		view.Groups[0].Members, view.Groups[1].Members = indexers[:firstGroupSize], indexers[firstGroupSize:]
-		require.NoError(t, l.proposeView(&command{kind: commandSetView, view: view}, func(error) {}))
+		require.NoError(t, l.reconciler.Proposer.ProposeView(&state.Command{Kind: state.CommandSetView, View: view}, func(error) {}))
 		h.advanceTime(time.Second)
 	}
 	splitGroups(3)

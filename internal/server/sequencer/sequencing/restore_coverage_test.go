@@ -12,9 +12,9 @@ import (
 
 // setWitnessedCut makes the log server id report a copy from just after cut number, which only cuts have followed.
 func (h *harness) setWitnessedCut(id cluster.NodeID, number uint64) {
-	applied := h.listMachines()[0].state
+	applied := h.listMachines()[0].env.State
 	if heartbeat := h.heartbeats[id]; heartbeat != nil && heartbeat.Witness.Point != (protocol.CommitPoint{}) {
-		heartbeat.Witness.Point.CommandCount = applied.terms.progress.Last.CommandCount + number - applied.lastCut
+		heartbeat.Witness.Point.CommandCount = applied.Terms.Progress.Last.CommandCount + number - applied.LastCut
 	}
 }
 
@@ -35,7 +35,7 @@ func TestRestoreDropsARecordThatAQuorumOfCopiesCoversOnlyAfterAnOverride(t *test
 			h.setWitnessedCut(id, test.witnessedCuts[index])
 		}
 		for _, machine := range h.listMachines() {
-			machine.config.Limits.CutEntryCount = 1 // each tick reads one cut
+			machine.env.Limits.CutEntryCount = 1 // each tick reads one cut
 		}
 		h.overrideGates() // an override before the wait accepts no loss
 		if test.expectsWait {
@@ -45,7 +45,7 @@ func TestRestoreDropsARecordThatAQuorumOfCopiesCoversOnlyAfterAnOverride(t *test
 		}
 		restored := h.runSurvey(2)
 		require.NotNil(t, restored, test)
-		require.EqualValues(t, 2, restored.lastPosition, test)
+		require.EqualValues(t, 2, restored.LastPosition, test)
 	}
 }
 

@@ -64,17 +64,18 @@ func TestRestoreDeletesNothingForLogServersThatOnlyStartedEmpty(t *testing.T) {
 
 	h.startNode(serverA)
 	h.heartbeats[serverA].Witness = copied
-	require.EqualValues(t, 2, h.runSurvey(2).lastPosition)
+	require.EqualValues(t, 2, h.runSurvey(2).LastPosition)
 }
 
 func TestRestoreIgnoresTailsThatPrecedeTheFirstHeartbeat(t *testing.T) {
 	h := newRestoringHarness(t)
 	h.stopNode(serverC)
 	require.Nil(t, h.runSurvey(0))
+	h.advanceTime(time.Second)
+	queries := takeMessages[*protocol.QueryStoredTails](h, protocol.AddressOf(serverC))
+	require.NotEmpty(t, queries)
 	for _, machine := range h.listMachines() {
-		if takeover := machine.takeover; takeover != nil {
-			h.sendTo(machine, protocol.AddressOf(serverC), &protocol.StoredTails{Nonce: takeover.survey.nonce, Tails: []uint64{0}})
-		}
+		h.sendTo(machine, protocol.AddressOf(serverC), &protocol.StoredTails{Nonce: queries[len(queries)-1].Nonce, Tails: []uint64{0}})
 	}
 	require.Nil(t, h.runSurvey(0))
 	require.Contains(t, h.getTakeoverWait(), "it waits for logserver-3 to report the records of shard 1")
@@ -86,44 +87,19 @@ func TestLeaderThatCopiesElectBeforeTheirHeartbeatsWaitsForEveryMember(t *testin
 	h.advanceTime(5 * time.Second)
 	leader := h.waitForLeader()
 	for _, machine := range h.listMachines() {
-		if id := machine.config.Self; machine != leader {
+		if id := machine.env.Self; machine != leader {
 			h.startNode(id)
-			h.machines[id].origin = protocol.OriginCopy
+			h.machines[id].takeover.SetOrigin(protocol.OriginCopy)
 			delete(h.heartbeats, id)
 		}
 	}
-	term := leader.leadership.Term
+	term := leader.env.Leadership.Term
 	h.waitUntil("the same voter is elected again", func() bool {
 		for _, machine := range h.listMachines() {
-			machine.node.TransferLeadershipTo(leader.config.Self)
+			machine.node.TransferLeadershipTo(leader.env.Self)
 		}
-		return leader.leadership.IsLeading && leader.leadership.Term > term
+		return leader.env.Leadership.IsLeading && leader.env.Leadership.Term > term
 	})
 	require.False(t, h.hasServingLeader())
 	require.Contains(t, h.getTakeoverWait(), "so it waits for logserver-1")
-}
-
-func TestSilentVoterMayRunOnACopy(t *testing.T) {
-	h := newHarness(t, 1)
-	h.stopNode(3)
-	h.advanceTime(5 * time.Second)
-	h.machines[1].getPeer(2).report.Origin = protocol.OriginCopy
-	_, waitReason := h.machines[1].detectRestore()
-	require.Contains(t, waitReason, "so it waits for sequencer-3")
-}
-
-func TestSilentVoterNeverCompletesTheMajorityOfARestore(t *testing.T) {
-	h := newHarness(t, 1)
-	h.stopNode(3)
-	h.advanceTime(5 * time.Second)
-	machine := h.machines[1]
-	for _, id := range machine.listMembers(func(id cluster.NodeID) bool { return id != 1 && id != 3 }) {
-		report := &machine.getPeer(id).report
-		report.Origin, report.IsConfirmed = protocol.OriginCopy, false
-	}
-	for _, machine.isOverridden = range []bool{false, true} {
-		isRestored, waitReason := machine.detectRestore()
-		require.False(t, isRestored)
-		require.Equal(t, machine.isOverridden, waitReason == "")
-	}
 }

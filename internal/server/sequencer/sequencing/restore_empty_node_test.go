@@ -32,7 +32,7 @@ func TestLaterCommitsStopARestoreOnlyIfANodeInPlaceReportsThem(t *testing.T) {
 			if test.expectsRestore {
 				restored := h.runSurvey(2)
 				require.NotNil(t, restored, h.getTakeoverWait())
-				require.EqualValues(t, 2, restored.lastPosition)
+				require.EqualValues(t, 2, restored.LastPosition)
 				return
 			}
 			h.advanceTime(10 * time.Second)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
 // newHarnessWithFiveCuts is newRestoringHarness with five positions, each in its own cut.
@@ -21,7 +22,7 @@ func newHarnessWithFiveCuts(t *testing.T) *harness {
 }
 
 // surveyCopies is runSurvey with the copies of serverA, serverB and serverC. Each character is a record, and "x" a damaged one.
-func (h *harness) surveyCopies(copyA, copyB, copyC string) *state {
+func (h *harness) surveyCopies(copyA, copyB, copyC string) *state.State {
 	copies := map[cluster.NodeID]string{serverA: copyA, serverB: copyB, serverC: copyC}
 	for id, records := range copies {
 		h.setWitnessedCut(id, uint64(len(records)))
@@ -39,12 +40,12 @@ func (h *harness) surveyCopies(copyA, copyB, copyC string) *state {
 
 func TestRestoreCombinesTheIntactRecordsOfAllCopies(t *testing.T) {
 	for _, copies := range [][3]string{{"", "..", ".x..."}, {"x.x..", ".x.x.", ""}, {"x...", ".x", "..xx."}} {
-		require.EqualValues(t, 5, newHarnessWithFiveCuts(t).surveyCopies(copies[0], copies[1], copies[2]).lastPosition, copies)
+		require.EqualValues(t, 5, newHarnessWithFiveCuts(t).surveyCopies(copies[0], copies[1], copies[2]).LastPosition, copies)
 	}
 }
 
 func TestRestoreEndsBeforeADamagedRecordThatIsNewerThanTwoCopies(t *testing.T) {
-	require.EqualValues(t, 3, newHarnessWithFiveCuts(t).surveyCopies(".", "...", ".x.x.").lastPosition)
+	require.EqualValues(t, 3, newHarnessWithFiveCuts(t).surveyCopies(".", "...", ".x.x.").LastPosition)
 }
 
 func TestRestoreEndsBeforeAnOlderDamagedRecordOnlyAfterAnOverride(t *testing.T) {
@@ -58,7 +59,7 @@ func TestRestoreEndsBeforeAnOlderDamagedRecordOnlyAfterAnOverride(t *testing.T) 
 			require.Nil(t, h.surveyCopies(".", copyB, ".x..."))
 			require.Contains(t, h.getTakeoverWait(), "shard 1 has no intact copy of record 2 of segment 1")
 			h.overrideGates()
-			require.EqualValues(t, 1, h.surveyCopies(".", copyB, ".x...").lastPosition)
+			require.EqualValues(t, 1, h.surveyCopies(".", copyB, ".x...").LastPosition)
 		})
 	}
 }
@@ -75,7 +76,7 @@ func TestRestoreWithoutAnyCopyOfAShardContinuesOnlyAfterAnOverride(t *testing.T)
 		h.overrideGates()
 		restored := h.runSurvey(0)
 		require.NotNil(t, restored)
-		require.Zero(t, restored.lastPosition)
+		require.Zero(t, restored.LastPosition)
 	}
 }
 
@@ -97,6 +98,6 @@ func TestRestoreContinuesWithoutAStoppedLogServerOnlyAfterAnOverride(t *testing.
 		h.overrideGates()
 		restored := h.surveyCopies("..", "...", ".....")
 		require.NotNil(t, restored)
-		require.EqualValues(t, expectedPosition, restored.lastPosition)
+		require.EqualValues(t, expectedPosition, restored.LastPosition)
 	}
 }

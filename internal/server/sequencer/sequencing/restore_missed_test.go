@@ -8,6 +8,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/takeover"
 	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
@@ -29,37 +31,37 @@ func TestVoterWithDiscardedCommitsStopsWhenItJoinsTheRestoredHistory(t *testing.
 	oldDisk, oldView := h.storages[3].Clone(), h.views.Get()
 	h.storages = copies
 	h.restartOnCopies()
-	restoredView := h.runSurvey(2).view
+	restoredView := h.runSurvey(2).View
 
 	voter := h.newDetachedVoter(oldDisk, oldView)
 	require.NoError(t, voter.Process(h.now))
 	h.queue = nil
-	voter.config.Views.Offer(1, restoredView)
-	voter.config.Views.Offer(2, restoredView)
+	voter.env.Views.Offer(1, restoredView)
+	voter.env.Views.Offer(2, restoredView)
 	voter.Step(h.now, protocol.AddressOf(1), &protocol.QueryGate{Nonce: 1})
-	require.ErrorIs(t, voter.Process(h.now+time.Second), ErrRestoreMissed)
+	require.ErrorIs(t, voter.Process(h.now+time.Second), takeover.ErrRestoreMissed)
 	require.Empty(t, h.queue, "it sends no gate query and no gate response")
 }
 
 func TestVoterWithoutAHistoryIDOrCommitPointStopsInARestoredHistory(t *testing.T) {
 	h, storage := newRestoringHarness(t), raftstoretest.NewMemoryStorage()
-	storage.Bootstrap(h.views.Get().ListVoters(), MakeInitialRows(makeView(1)))
-	restoredView := h.runSurvey(2).view
-	require.ErrorIs(t, h.newDetachedVoter(storage, restoredView).Process(h.now), ErrRestoreMissed)
+	storage.Bootstrap(h.views.Get().ListVoters(), state.MakeInitialRows(makeView(1)))
+	restoredView := h.runSurvey(2).View
+	require.ErrorIs(t, h.newDetachedVoter(storage, restoredView).Process(h.now), takeover.ErrRestoreMissed)
 	require.NoError(t, h.newDetachedVoter(raftstoretest.NewMemoryStorage(), restoredView).Process(h.now), "an empty voter joins")
 }
 
 func TestVotersThatLoggedARestoreKeepTheirStateAfterAPowerLoss(t *testing.T) {
 	h := newRestoringHarness(t)
-	h.views = cluster.NewViewHolder(h.runSurvey(2).view)
+	h.views = cluster.NewViewHolder(h.runSurvey(2).View)
 	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginInPlace })
-	require.Equal(t, h.views.Get().HistoryID, h.machines[1].loggedHistoryID, "the restore is in the log, but not applied")
-	require.EqualValues(t, 2, h.waitForLeader().state.lastPosition)
+	require.NotEqual(t, h.views.Get().HistoryID, h.machines[1].GetView().HistoryID, "the restore is in the log, but not applied")
+	require.EqualValues(t, 2, h.waitForLeader().env.State.LastPosition)
 }
 
 func TestOneSequencerOfAnotherRestoreMakesNoVoterDiscardItsState(t *testing.T) {
 	h := newRestoringHarness(t)
-	currentView := h.runSurvey(2).view
+	currentView := h.runSurvey(2).View
 	h.requestCut(h.openAgent("published").ID, 2)
 	// An earlier restore of the same copy has the higher version if its clock was ahead.
 	abandonedView := currentView.Clone()
@@ -67,8 +69,8 @@ func TestOneSequencerOfAnotherRestoreMakesNoVoterDiscardItsState(t *testing.T) {
 
 	voter := h.newDetachedVoter(h.storages[3].Clone(), currentView)
 	require.NoError(t, voter.Process(h.now))
-	voter.config.Views.Offer(1, abandonedView)
+	voter.env.Views.Offer(1, abandonedView)
 	voter.Step(h.now, protocol.AddressOf(1), &protocol.UpdateView{View: *abandonedView})
 	require.NoError(t, voter.Process(h.now+time.Second))
-	require.Equal(t, currentView.HistoryID, voter.config.Views.Get().HistoryID)
+	require.Equal(t, currentView.HistoryID, voter.env.Views.Get().HistoryID)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
@@ -20,7 +21,7 @@ func newRestoringHarness(t *testing.T) *harness {
 }
 
 func (h *harness) restartOnCopies() {
-	point := h.waitForLeader().state.terms.progress.Last
+	point := h.waitForLeader().env.State.Terms.Progress.Last
 	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginCopy })
 	for _, heartbeat := range h.heartbeats {
 		heartbeat.Witness.Point, heartbeat.Witness.IsFinal = point, true
@@ -28,17 +29,17 @@ func (h *harness) restartOnCopies() {
 }
 
 // runSurvey responds with tail from each running log server. It returns the restored state, or nil if the restore waits.
-func (h *harness) runSurvey(tail uint64) *state {
+func (h *harness) runSurvey(tail uint64) *state.State {
 	return h.serveSurvey(func(_ cluster.NodeID, query *protocol.QueryStoredTails) *protocol.StoredTails {
 		return &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{tail}}
 	})
 }
 
-func (h *harness) serveSurvey(makeResponse func(cluster.NodeID, *protocol.QueryStoredTails) *protocol.StoredTails) *state {
+func (h *harness) serveSurvey(makeResponse func(cluster.NodeID, *protocol.QueryStoredTails) *protocol.StoredTails) *state.State {
 	for end := h.now + 10*time.Second; h.now < end; h.advanceTime(TickInterval) {
 		for _, machine := range h.listMachines() {
-			if machine.state.view.Version > restoreViewGap {
-				return machine.state
+			if machine.env.State.View.Version > state.RestoreViewGap {
+				return machine.env.State
 			}
 		}
 		for _, id := range h.views.Get().ListShardServers(1) {
@@ -68,7 +69,7 @@ func TestRestoreKeepsUncutRecordsOnlyFromCopiesThatAreNoNewer(t *testing.T) {
 			}
 			restored := h.runSurvey(3)
 			require.NotNil(t, restored)
-			require.Equal(t, editReport != nil, restored.logs["a"].last.Closed)
+			require.Equal(t, editReport != nil, restored.Logs["a"].Last.Closed)
 		})
 	}
 }
@@ -76,7 +77,7 @@ func TestRestoreKeepsUncutRecordsOnlyFromCopiesThatAreNoNewer(t *testing.T) {
 func TestRestoreWaitsForAnAbsentLogServerOnlyWithUncutRecords(t *testing.T) {
 	h := newRestoringHarness(t)
 	h.stopNode(serverC)
-	require.True(t, h.runSurvey(2).logs["a"].last.Closed, "the absent server may have later records")
+	require.True(t, h.runSurvey(2).Logs["a"].Last.Closed, "the absent server may have later records")
 
 	for _, isOverridden := range []bool{false, true} {
 		h = newRestoringHarness(t)
@@ -89,7 +90,7 @@ func TestRestoreWaitsForAnAbsentLogServerOnlyWithUncutRecords(t *testing.T) {
 		} else {
 			h.heartbeats[serverC] = heartbeat
 		}
-		require.Equal(t, isOverridden, h.runSurvey(3).logs["a"].last.Closed)
+		require.Equal(t, isOverridden, h.runSurvey(3).Logs["a"].Last.Closed)
 	}
 }
 
@@ -117,11 +118,11 @@ func TestRestoreWaitsForTheRecordsOfReplacedLogServers(t *testing.T) {
 	require.Nil(t, h.runSurvey(0))
 	require.Contains(t, h.getTakeoverWait(), "shard 1 lacks records that were written to the replaced logserver-3")
 	h.overrideGates()
-	require.Zero(t, h.runSurvey(0).lastPosition)
+	require.Zero(t, h.runSurvey(0).LastPosition)
 }
 
 func TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords(t *testing.T) {
-	require.EqualValues(t, 2, newRestoringHarnessWithSuccessor(t).runSurvey(2).lastPosition)
+	require.EqualValues(t, 2, newRestoringHarnessWithSuccessor(t).runSurvey(2).LastPosition)
 }
 
 func TestFollowerSendsNoPositionsFromBeforeARestore(t *testing.T) {
@@ -131,21 +132,27 @@ func TestFollowerSendsNoPositionsFromBeforeARestore(t *testing.T) {
 	h.sendTo(follower, address, &protocol.WatchCuts{Next: 1, Through: 10})
 	require.NotEmpty(t, takeMessages[*protocol.Cuts](h, address))
 
+	announceLeader := func() []packet {
+		h.queue = nil
+		follower.feed.AnnounceLeader()
+		follower.feed.FeedWatchers()
+		return h.queue
+	}
+	require.NotEmpty(t, announceLeader())
+
 	restoredView := follower.GetView().Clone()
 	restoredView.HistoryID = cluster.MakeRestoredHistoryID(restoredView.HistoryID, 1)
-	follower.config.Views, follower.loggedHistoryID = cluster.NewViewHolder(restoredView), restoredView.HistoryID
-	follower.announceLeader()
-	h.runUntilIdle()
-	require.Empty(t, takeMessages[*protocol.Cuts](h, address))
+	follower.env.Views = cluster.NewViewHolder(restoredView)
+	require.Empty(t, announceLeader())
 }
 
 func TestKnownIssueRestoreWithAnEarlierClockRanksLower(t *testing.T) {
 	getRestoredVersion := func(unixSeconds int64) uint64 {
 		h := newRestoringHarness(t)
 		for _, machine := range h.listMachines() {
-			machine.config.GetWallTime = func() time.Time { return time.Unix(unixSeconds, 0) }
+			machine.env.GetWallTime = func() time.Time { return time.Unix(unixSeconds, 0) }
 		}
-		return h.runSurvey(2).view.Version
+		return h.runSurvey(2).View.Version
 	}
 	firstVersion := getRestoredVersion(1000)
 	require.Greater(t, getRestoredVersion(1001), firstVersion)

@@ -16,7 +16,7 @@ func TestNewLeaderListsUncutClosedSegmentsAtOnce(t *testing.T) {
 	h.advanceTime(5 * time.Second)
 	require.Contains(t, h.listProblems(), problem)
 
-	h.startNode(h.waitForLeader().config.Self)
+	h.startNode(h.waitForLeader().env.Self)
 	require.Contains(t, h.listProblems(), problem)
 	h.requestCut(opened.ID, 2)
 	require.NotContains(t, h.listProblems(), problem)

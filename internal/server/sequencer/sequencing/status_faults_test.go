@@ -8,6 +8,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/reconcile"
 )
 
 func (h *harness) submitNode(added cluster.Node) error {
@@ -24,7 +26,7 @@ func TestSpareReplacesOneOfFourVoters(t *testing.T) {
 
 func TestAddedAddressIsComparedWithMovedPorts(t *testing.T) {
 	h := newHarness(t, 1)
-	views, moved := h.waitForLeader().config.Views, h.views.Get().Clone()
+	views, moved := h.waitForLeader().env.Views, h.views.Get().Clone()
 	moved.Nodes[0].Address = "127.0.0.1:1099"
 	views.UpdateAddresses(moved, views.Get().Nodes)
 	require.ErrorContains(t, h.submitNode(makeNode("gateway-2", 99)), "belongs to sequencer-1")
@@ -39,10 +41,6 @@ func TestSpellingsOfAHostAreOneFailureDomain(t *testing.T) {
 		h.addNode("logserver-6", nil)
 		request := protocol.ControlRequest{ShardMembers: []string{"logserver-4", "logserver-5", "logserver-6"}}
 		require.ErrorContains(t, h.submit((*Machine).AddNodes, request), "distinct hosts")
-
-		stored := makeView(1)
-		stored.Nodes[serverA-1].Host, stored.Nodes[serverB-1].Host = host, otherSpelling
-		require.Len(t, describeColocatedShardMembers(stored), 1)
 	}
 }
 
@@ -60,7 +58,7 @@ func TestDuplicateProcessIsProblemUntilItStops(t *testing.T) {
 		if unacknowledgedCount == protocol.MaxUnacknowledgedCount {
 			require.Contains(t, h.openAgent("a").Replicas, protocol.Replica{Node: serverA, Boot: h.heartbeats[serverA].Boot})
 		}
-		h.advanceTime(2 * DownTimeout)
+		h.advanceTime(2 * liveness.DownTimeout)
 		require.Empty(t, h.listProblems())
 	}
 }
@@ -110,10 +108,10 @@ func TestStalledDrainKeepsItsTextAcrossProofRounds(t *testing.T) {
 	spare := h.addNode("logserver-4", nil)
 	require.NoError(t, h.removeNode("logserver-1"))
 	h.stopNode(spare)
-	h.advanceTime(DownTimeout)
+	h.advanceTime(liveness.DownTimeout)
 	h.sendProofs(serverB, serverC)
-	for range 2 * proofTimeout / membershipCheckInterval {
-		h.advanceTime(membershipCheckInterval)
+	for range 2 * reconcile.ProofTimeout / reconcile.MembershipCheckInterval {
+		h.advanceTime(reconcile.MembershipCheckInterval)
 		require.Equal(t, "logserver-4 to be ready", h.waitForLeader().GetStatus().Nodes[serverA-1].WaitsFor)
 	}
 }
@@ -124,7 +122,7 @@ func TestUnreachablePeerIsProblemOnlyIfBothNodesStayHealthy(t *testing.T) {
 	h.advanceTime(cluster.UnreachableTimeout)
 	require.Equal(t, "indexer-1 has no connection to logserver-1", h.listProblems())
 	h.stopNode(serverA)
-	h.advanceTime(DownTimeout)
+	h.advanceTime(liveness.DownTimeout)
 	require.NotContains(t, h.listProblems(), "no connection")
 	h.startNode(serverA)
 	h.advanceTime(time.Second)
@@ -134,9 +132,9 @@ func TestUnreachablePeerIsProblemOnlyIfBothNodesStayHealthy(t *testing.T) {
 func TestLinkOfAFollowerIsProblem(t *testing.T) {
 	h := newHarness(t, 1)
 	follower := h.findFollower()
-	h.advanceWithPartitions(2*cluster.UnreachableTimeout, map[cluster.NodeID]cluster.NodeID{serverA: follower.config.Self})
-	heartbeat := *h.heartbeats[follower.config.Self]
+	h.advanceWithPartitions(2*cluster.UnreachableTimeout, map[cluster.NodeID]cluster.NodeID{serverA: follower.env.Self})
+	heartbeat := *h.heartbeats[follower.env.Self]
 	heartbeat.Health = follower.GetHealth()
-	h.sendToLeader(protocol.AddressOf(follower.config.Self), &heartbeat)
-	require.Equal(t, follower.getNodeName(follower.config.Self)+" has no connection to logserver-1", h.listProblems())
+	h.sendToLeader(protocol.AddressOf(follower.env.Self), &heartbeat)
+	require.Equal(t, follower.env.GetNodeName(follower.env.Self)+" has no connection to logserver-1", h.listProblems())
 }

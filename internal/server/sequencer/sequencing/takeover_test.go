@@ -32,7 +32,7 @@ func (h *harness) hasServingLeader() bool {
 
 func (h *harness) getTakeoverWait() string {
 	for _, m := range h.listMachines() {
-		if m.takeover != nil {
+		if m.takeover.IsPending() {
 			return m.GetHealth().Detail
 		}
 	}
@@ -78,7 +78,7 @@ func TestWitnessThatReturnsLateStopsTheLeaderForGood(t *testing.T) {
 			h.requestCut(h.openAgent("a").ID, 2)
 			heartbeat := h.heartbeats[indexerID]
 			heartbeat.Health.Position = 2
-			heartbeat.Witness = protocol.WitnessReport{HistoryID: h.views.Get().HistoryID, Point: h.waitForLeader().state.terms.progress.Last}
+			heartbeat.Witness = protocol.WitnessReport{HistoryID: h.views.Get().HistoryID, Point: h.waitForLeader().env.State.Terms.Progress.Last}
 			h.advanceTime(time.Second)
 			require.True(t, h.hasServingLeader())
 
@@ -108,5 +108,5 @@ func TestRestoreWithoutALogServersCopyWaitsAndDeletesNothing(t *testing.T) {
 	h.advanceTime(5 * time.Second)
 	require.Contains(t, h.getTakeoverWait(), "no log server of shard 1 has data")
 	require.Equal(t, historyID, h.views.Get().HistoryID)
-	require.EqualValues(t, 2, h.machines[1].state.lastPosition)
+	require.EqualValues(t, 2, h.machines[1].env.State.LastPosition)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
 func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
@@ -13,7 +14,7 @@ func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	h := newHarness(t, 1)
 	requireVersion := func(expected uint32, reason string) {
 		t.Helper()
-		h.advanceTime(2 * DownTimeout)
+		h.advanceTime(2 * liveness.DownTimeout)
 		require.Equal(t, expected, h.waitForLeader().GetStatus().ClusterVersion, reason)
 	}
 	setSupportedVersions := func(version uint32) {
@@ -27,7 +28,7 @@ func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	requireVersion(cluster.SupportedVersion, "one node was upgraded")
 
 	h.stopNode(indexerID)
-	h.advanceTime(suspectTimeout)
+	h.advanceTime(liveness.SuspectTimeout)
 	setSupportedVersions(nextVersion)
 	requireVersion(cluster.SupportedVersion, "a node that is down may return with the older release")
 
@@ -38,6 +39,6 @@ func TestClusterVersionRisesOnlyWhenEveryNodeSupportsIt(t *testing.T) {
 	requireVersion(nextVersion, "all nodes were upgraded")
 
 	setSupportedVersions(cluster.SupportedVersion)
-	h.stopNode(h.waitForLeader().config.Self)
+	h.stopNode(h.waitForLeader().env.Self)
 	requireVersion(nextVersion, "the version never falls")
 }

@@ -16,7 +16,7 @@ func (h *harness) advanceWithPartitions(duration time.Duration, cutOffFrom map[c
 		for node, sequencer := range cutOffFrom {
 			h.stopNode(node)
 			for _, machine := range h.listMachines() {
-				if machine.config.Self != sequencer {
+				if machine.env.Self != sequencer {
 					h.sendTo(machine, protocol.AddressOf(node), &protocol.Heartbeat{Boot: 1, Health: cluster.Health{Ready: true}})
 				}
 			}
@@ -27,9 +27,9 @@ func (h *harness) advanceWithPartitions(duration time.Duration, cutOffFrom map[c
 func TestLeaderYieldsOnceToFollowerThatReachesMore(t *testing.T) {
 	for _, node := range []cluster.NodeID{indexerID, indexerID + 1, serverA} {
 		h := newHarness(t, 1)
-		before := h.waitForLeader().leadership
+		before := h.waitForLeader().env.Leadership
 		h.advanceWithPartitions(10*time.Second, map[cluster.NodeID]cluster.NodeID{node: before.Leader})
-		after := h.waitForLeader().leadership
+		after := h.waitForLeader().env.Leadership
 		require.NotEqual(t, before.Leader, after.Leader)
 		require.Equal(t, before.Term+1, after.Term)
 	}
@@ -37,18 +37,18 @@ func TestLeaderYieldsOnceToFollowerThatReachesMore(t *testing.T) {
 
 func TestLeadershipSettlesWhenEverySequencerMissesAnotherNode(t *testing.T) {
 	h := newHarness(t, 1)
-	before := h.waitForLeader().leadership
+	before := h.waitForLeader().env.Leadership
 	second := before.Leader%3 + 1
 	third := second%3 + 1
 	h.advanceWithPartitions(time.Minute, map[cluster.NodeID]cluster.NodeID{indexerID: before.Leader, indexerID + 1: second, serverA: third})
-	after := h.waitForLeader().leadership
+	after := h.waitForLeader().env.Leadership
 	require.Equal(t, third, after.Leader)
 	require.LessOrEqual(t, after.Term, before.Term+2)
 }
 
 func TestLeaderStaysWhileNodesStopAndStart(t *testing.T) {
 	h := newHarness(t, 1)
-	before := h.waitForLeader().leadership
+	before := h.waitForLeader().env.Leadership
 	for _, node := range []cluster.NodeID{indexerID, serverA} {
 		h.stopNode(node)
 		h.advanceTime(5 * time.Second)
@@ -56,5 +56,5 @@ func TestLeaderStaysWhileNodesStopAndStart(t *testing.T) {
 		h.startNode(node)
 		h.advanceTime(5 * time.Second)
 	}
-	require.Equal(t, before, h.waitForLeader().leadership)
+	require.Equal(t, before, h.waitForLeader().env.Leadership)
 }

@@ -1,0 +1,113 @@
+package checkpoints
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/archive"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
+)
+
+// checkpointAttempt is the leader's work on one checkpoint: the agreement on the head, the jobs, the manifest and the commit.
+type checkpointAttempt struct {
+	// planned gets its hashes from the resolvers, and the rest after the jobs.
+	planned   checkpoint.Checkpoint
+	startedAt time.Duration
+	// archived lacks the logs.
+	archived state.Archived
+
+	heads         map[cluster.NodeID]change.Head
+	nextHeadQuery time.Duration
+	// headFailure is only a remark, because other resolvers may suffice.
+	headFailure  string
+	isHeadAgreed bool
+	// jobs are those without a result. edit merges the results of the others, and isCollected holds if it does in each.
+	jobs        []*job
+	edit        checkpoint.Edit
+	isCollected bool
+	// isFinishing is set while the manifest is uploaded or committed.
+	isFinishing bool
+}
+
+// startAttempt runs directly after CommandBeginAttempt is applied, so the state is that at the attempt's position.
+func (a *Archiver) startAttempt() {
+	view := a.State.View
+	started := &checkpointAttempt{
+		planned: a.State.Begun.Checkpoint, startedAt: a.Now, heads: map[cluster.NodeID]change.Head{}, isCollected: true,
+		archived: state.Archived{
+			Counters: a.State.Counters, Tags: a.State.ListTags(), RevokedTokens: view.RevokedTokens, Retention: view.Retention,
+		},
+	}
+	started.planned.StartUnixMilliseconds, started.planned.RetentionGeneration = a.GetUnixMilliseconds(), view.Retention.Generation
+	started.isHeadAgreed = started.planned.Head.Position == 0 // an empty history needs no job
+	a.attempt, a.nextAttempt = started, a.Now+a.Limits.CheckpointInterval
+}
+
+func (a *Archiver) advanceAttempt() {
+	switch current := a.attempt; {
+	case current == nil || current.isFinishing:
+	case !current.isHeadAgreed:
+		a.queryHeads()
+	case len(current.jobs) > 0:
+		a.sendJobs()
+	case a.Now >= a.retry.retryAt:
+		a.finishAttempt()
+	}
+}
+
+func (a *Archiver) finishAttempt() {
+	current, previous, view, storage := a.attempt, a.marked, a.State.View, a.Storage
+	planned, archived, jobEdit := current.planned, current.archived, current.edit
+	if planned.CollectedGeneration = previous.CollectedGeneration; current.isCollected {
+		planned.CollectedGeneration = planned.RetentionGeneration
+	}
+	upload := func(ctx context.Context, store archive.Store) error {
+		err := store.CheckShared(ctx, view)
+		if err == nil {
+			err = archived.ReadLogs(storage)
+		}
+		if err == nil {
+			planned.Manifest, err = uploadManifest(ctx, store, planned.Number, previous, jobEdit, &archived)
+		}
+		return err
+	}
+	a.step, current.isFinishing = "the upload of the manifest", true
+	commit := a.makeStepCallback(func() {
+		a.proposeStep(&state.Command{Kind: state.CommandCommitCheckpoint, Checkpoint: &planned}, func() { a.writeMarker(current.startedAt) })
+	})
+	a.checkpoints.startTask(upload, func(err error) {
+		if err == nil || errors.Is(err, archive.ErrNotShared) {
+			commit(err)
+			return
+		}
+		// The jobs' uploads are still valid, so only this step is repeated.
+		current.isFinishing = false
+		a.recordFailure(&a.retry, a.step+" failed: "+err.Error())
+	})
+}
+
+// uploadManifest adds to the jobs' edit the replacement of the sequencer state.
+func uploadManifest(
+	ctx context.Context, store archive.Store, number uint64, previous *checkpoint.Catalog, edit checkpoint.Edit, archived *state.Archived,
+) (checkpoint.File, error) {
+	slices.SortFunc(archived.Tags, func(a, b protocol.Tag) int { return cmp.Compare(a.Name, b.Name) })
+	file, err := store.WriteValue(ctx, number, archived)
+	if err != nil {
+		return file, err
+	}
+	edit.Added = append(slices.Clip(edit.Added), checkpoint.Entry{Kind: checkpoint.SequencerState, Through: archived.LastPosition, File: file})
+	if replaced, found := FindStateFile(previous); found {
+		edit.Removed = append(slices.Clip(edit.Removed), checkpoint.Removal{File: replaced})
+	}
+	if err := store.ConfirmFiles(ctx, previous.Checkpoint, &edit); err != nil {
+		return file, err
+	}
+	return store.WriteManifest(ctx, number, previous, &edit)
+}

@@ -1,0 +1,179 @@
+package checkpoints
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// jobRepeatInterval separates the copies of a job. After maxUnansweredCount of them without a response, it goes to another node.
+	jobRepeatInterval  = round.Lease
+	maxUnansweredCount = 3
+)
+
+// job is an upload that the attempt waits for. It is repeated within the attempt for as long as it fails:
+// a new attempt would repeat all other jobs too, and their objects could not be deleted before a commit.
+type job struct {
+	protocol.JobID
+	// node is 0 until the next copy selects one.
+	node            cluster.NodeID
+	unansweredCount int
+	// At deadline another node gets the job too. The first may only be slow, so its result still counts, and timeout doubles.
+	deadline, timeout time.Duration
+	// retry.retryAt is the time of the next copy.
+	retry retryState
+}
+
+func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID) {
+	a.Sender.Send(protocol.AddressOf(node), &protocol.ArchiveJob{
+		JobID: id, Previous: a.marked.Checkpoint, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention,
+	})
+}
+
+func (a *Archiver) queryHeads() {
+	if current := a.attempt; a.Now >= current.nextHeadQuery {
+		current.nextHeadQuery = a.Now + jobRepeatInterval
+		for _, resolver := range a.State.View.ListResolvers() {
+			a.sendJob(resolver, protocol.JobID{Attempt: current.planned.Number, Kind: protocol.HeadJob})
+		}
+	}
+}
+
+// handleHead starts the uploads once two resolvers, or the only one, have named the same head.
+func (a *Archiver) handleHead(from cluster.NodeID, result *protocol.ArchiveResult) {
+	current, resolvers := a.attempt, a.State.View.ListResolvers()
+	if !current.isHeadAgreed && result.Failure != "" {
+		current.headFailure = fmt.Sprintf(" (%s: %.500s)", a.GetNodeName(from), result.Failure)
+	}
+	if current.isHeadAgreed || !result.IsDone || result.Head.Position != current.planned.Head.Position || !slices.Contains(resolvers, from) {
+		return
+	}
+	current.heads[from] = result.Head
+	equalCount := 0
+	for _, resolver := range resolvers {
+		if head, found := current.heads[resolver]; found && head == result.Head {
+			equalCount++
+		} else if found {
+			a.recordFailure(&a.retry, fmt.Sprintf("the resolvers %s and %s have different hashes at position %d",
+				a.GetNodeName(min(from, resolver)), a.GetNodeName(max(from, resolver)), head.Position))
+		}
+	}
+	if equalCount >= min(2, len(resolvers)) {
+		current.planned.Head, current.isHeadAgreed = result.Head, true
+		a.addJob(protocol.HistoryJob, cluster.SlotSet{})
+		a.addJob(protocol.SlotJob, cluster.AllSlots)
+	}
+}
+
+func (a *Archiver) addJob(kind protocol.JobKind, slots cluster.SlotSet) {
+	id := protocol.JobID{Attempt: a.attempt.planned.Number, Kind: kind, Slots: slots}
+	a.attempt.jobs = append(a.attempt.jobs, &job{JobID: id, timeout: a.Limits.JobTimeout})
+}
+
+func (a *Archiver) sendJobs() {
+	// listCandidates may append jobs.
+	for index := 0; index < len(a.attempt.jobs); index++ {
+		due := a.attempt.jobs[index]
+		if a.Now < due.retry.retryAt {
+			continue
+		}
+		if isLate := a.Now >= due.deadline; due.node != 0 && (isLate || due.unansweredCount >= maxUnansweredCount) {
+			if a.unassignJob(due); isLate {
+				due.timeout *= 2
+			}
+		}
+		if candidates := a.listCandidates(due); len(candidates) > 0 && !slices.Contains(candidates, due.node) {
+			due.node, due.unansweredCount, due.deadline = a.chooseUploader(candidates), 0, a.Now+due.timeout
+		}
+		if due.retry.retryAt = a.Now + jobRepeatInterval; due.node != 0 {
+			due.unansweredCount++
+			a.sendJob(due.node, due.JobID)
+		}
+	}
+}
+
+func (a *Archiver) unassignJob(failed *job) {
+	a.Peers.GetPeer(failed.node).JobFailedAt, failed.node = a.Now, 0
+}
+
+// listCandidates returns the nodes that can do a job. It first splits off, as a new job, the slots that their group does not own.
+func (a *Archiver) listCandidates(due *job) []cluster.NodeID {
+	view := a.State.View
+	if due.Kind == protocol.HistoryJob {
+		resolvers := view.ListResolvers()
+		slices.Reverse(resolvers) // the history resolver is the last, and feeds no indexer
+		return slices.DeleteFunc(resolvers, func(id cluster.NodeID) bool {
+			head, found := a.attempt.heads[id]
+			return found && head != a.attempt.planned.Head
+		})
+	}
+	for _, group := range view.ListGroups() {
+		if others := due.Slots.Subtract(group.Slots); others != due.Slots {
+			if !others.IsEmpty() {
+				due.Slots = due.Slots.Subtract(others)
+				a.addJob(protocol.SlotJob, others)
+			}
+			return group.Members
+		}
+	}
+	return nil
+}
+
+// chooseUploader prefers a healthy node that does not lag, and then the one whose last failure of a job is oldest.
+func (a *Archiver) chooseUploader(candidates []cluster.NodeID) cluster.NodeID {
+	getPenalty := func(id cluster.NodeID) time.Duration {
+		candidate := a.Peers.GetPeer(id)
+		if !a.Peers.IsResponsive(id) || a.Peers.IsLagging(candidate.Health.Position) {
+			// The penalty is finite, because the healthy candidates may fail for ever.
+			return candidate.JobFailedAt + a.Limits.JobTimeout
+		}
+		return candidate.JobFailedAt
+	}
+	return slices.MinFunc(candidates, func(x, y cluster.NodeID) int { return cmp.Compare(getPenalty(x), getPenalty(y)) })
+}
+
+// HandleArchiveResult takes a node's response to a job.
+func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.ArchiveResult) {
+	a := c.GetArchiver()
+	if a == nil || a.attempt == nil || result.Attempt != a.attempt.planned.Number {
+		return
+	}
+	current := a.attempt
+	switch index := slices.IndexFunc(current.jobs, func(pending *job) bool { return pending.JobID == result.JobID }); {
+	case result.Failure != "" && current.planned.RetentionGeneration != a.State.View.Retention.Generation && !current.isFinishing:
+		a.endCycle(nil) // the attempt's position may have expired, so a repetition could fail for ever
+	case result.Kind == protocol.HeadJob:
+		a.handleHead(from, result)
+	case index < 0:
+	case result.IsDone:
+		current.jobs = slices.Delete(current.jobs, index, index+1)
+		current.edit.Added = append(current.edit.Added, result.Edit.Added...)
+		current.edit.Removed = append(current.edit.Removed, result.Edit.Removed...)
+		current.isCollected = current.isCollected && result.IsCollected
+	case current.jobs[index].node != from:
+	case result.Failure != "":
+		failed := current.jobs[index]
+		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s", a.describeJob(failed), result.Failure))
+		a.unassignJob(failed)
+	default:
+		current.jobs[index].unansweredCount = 0
+	}
+	a.advanceAttempt()
+}
+
+func (a *Archiver) describeJob(described *job) string {
+	description := "the upload of the history"
+	if described.Kind == protocol.SlotJob {
+		description = "the upload of slots"
+	}
+	if described.node != 0 {
+		description += " by " + a.GetNodeName(described.node)
+	}
+	return description
+}

@@ -1,0 +1,91 @@
+package reconcile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
+)
+
+// resolverReconciler decides which nodes resolve.
+type resolverReconciler struct {
+	*controller.Term
+	proposer   *ViewProposer
+	readProofs *readProofs
+}
+
+// promoteResolvers lists the added resolvers that have proved their history. The first ones
+// stop the indexers' embedded resolvers, so they wait until they are as redundant as those.
+func (r *resolverReconciler) promoteResolvers() {
+	current := r.State.View
+	listed := current.ListResolvers()
+	active, spares := partitionNodes(current.ListNodes(cluster.Resolver), func(id cluster.NodeID) bool { return slices.Contains(listed, id) })
+	proved, _ := partitionNodes(spares, r.readProofs.hasProvedHistory)
+	isRedundant := len(current.ListHosts(proved)) >= min(len(current.ListHosts(listed)), cluster.MinGroupHostCount)
+	if len(proved) == 0 || len(active) == 0 && !isRedundant {
+		return
+	}
+	view := r.State.CloneNextView()
+	for _, id := range proved {
+		view.Nodes[findNodeIndex(view, id)].Spare = false
+	}
+	r.proposer.proposeStep(view)
+}
+
+// reconcileSubstitutes makes a running indexer resolve when all resolvers are lost. Otherwise no indexer
+// could catch up, and so none could prove that it replaces them. It ends that on proofs of the regular resolvers.
+func (r *resolverReconciler) reconcileSubstitutes() {
+	current := r.State.View
+	var substitutes []cluster.NodeID
+	if added := r.chooseSubstitute(); added != 0 {
+		substitutes = append(slices.Clone(current.SubstituteResolvers), added)
+	} else if len(current.SubstituteResolvers) == 0 || !r.readProofs.haveRegularResolversProved(current) {
+		return
+	}
+	view := r.State.CloneNextView()
+	view.SubstituteResolvers = substitutes
+	r.proposer.proposeStep(view)
+}
+
+// chooseSubstitute returns the newest running indexer if all resolvers have been down for LongDownTimeout, and otherwise 0.
+func (r *resolverReconciler) chooseSubstitute() cluster.NodeID {
+	mayResolve := func(id cluster.NodeID) bool {
+		return !r.Peers.IsDown(id) || r.Now-r.Peers.GetPeer(id).LastSeen < liveness.LongDownTimeout
+	}
+	if slices.ContainsFunc(r.State.View.ListResolvers(), mayResolve) {
+		return 0
+	}
+	for _, id := range slices.Backward(listRemainingNodes(r.State.View, cluster.Indexer)) {
+		if r.Peers.IsReachable(id) {
+			return id
+		}
+	}
+	return 0
+}
+
+func (p *readProofs) haveRegularResolversProved(view *cluster.View) bool {
+	regular := p.State.ExcludeDraining(view.ListRegularResolvers())
+	proved, _ := partitionNodes(regular, p.hasProvedHistory)
+	return len(proved) > 0 && p.areAsRedundant(proved, regular)
+}
+
+// describeResolverWait returns "" if the outcomes do not depend on the draining node.
+func (r *resolverReconciler) describeResolverWait(leaving cluster.NodeID) string {
+	resolvers := r.State.View.ListResolvers()
+	if !slices.Contains(resolvers, leaving) {
+		return ""
+	}
+	successors := r.State.ExcludeDraining(resolvers)
+	proved, awaited := partitionNodes(successors, r.readProofs.hasProvedHistory)
+	if r.readProofs.canSucceed(leaving, proved, successors) {
+		return ""
+	}
+	var waits []string
+	for _, id := range awaited {
+		waits = append(waits, fmt.Sprintf("%s (at position %d)", r.GetNodeName(id), r.readProofs.histories[id].Position))
+	}
+	return strings.Join(waits, ", ") + " to resolve the history"
+}

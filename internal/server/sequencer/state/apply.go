@@ -1,0 +1,54 @@
+package state
+
+import (
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// ApplyResult has the effects of a command that the controllers must learn of.
+type ApplyResult struct {
+	// Cut is the cut that it made, or nil.
+	Cut *protocol.Cut
+	// Closed is the segment that it closed, or nil.
+	Closed *Segment
+	// Refusal is the result of an operator's request.
+	Refusal error
+}
+
+// Apply is the only way to change s. After an error the sequencer must stop.
+func (s *State) Apply(store raftstore.Transaction, applied *Command) (result ApplyResult, err error) {
+	s.raiseFormatVersion(store)
+	s.countCommand(store, applied)
+	if applied.Kind != CommandBeginTerm && applied.Kind != CommandCommitCheckpoint && applied.Kind != CommandTrim {
+		s.recordChange(store)
+	}
+	switch applied.Kind {
+	case CommandCut:
+		result.Cut = s.applyCut(store, applied.Tails)
+	case CommandAcquire:
+		s.acquireLog(store, applied)
+	case CommandOpen:
+		result.Closed = s.openSegment(store, applied)
+	case CommandRelease:
+		result.Closed = s.releaseSegment(store, applied)
+	case CommandFreeze:
+		s.freezeSegment(store, applied.Segment)
+	case CommandMarkLost:
+		s.markSegmentLost(store, applied.Segment)
+	case CommandClose:
+		result.Closed = s.closeSegment(store, applied.Segment, applied.getEnd())
+	case CommandRecordLoss:
+		s.setLoss(store, applied.Loss)
+	case CommandRestore:
+		err = s.applyRestore(store, applied)
+	case CommandSetView, CommandPutTag, CommandDeleteTag:
+		result.Refusal = s.applyRequest(store, applied)
+	case CommandBeginAttempt:
+		s.beginAttempt(store)
+	case CommandCommitCheckpoint:
+		s.commitCheckpoint(store, *applied.Checkpoint)
+	case CommandTrim:
+		s.trimRows(store, applied)
+	}
+	return result, err
+}

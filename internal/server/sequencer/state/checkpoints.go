@@ -1,0 +1,170 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// Coverage is a checkpoint, or the attempt at one, with the records that it covers.
+type Coverage struct {
+	checkpoint.Checkpoint
+	// LastSegment was the newest segment at the checkpoint's position.
+	LastSegment protocol.SegmentID
+	// TrimPositions has the cuts of the segments that were live then. Each shard's are a row of their own.
+	TrimPositions map[cluster.ShardID]TrimPositionList
+}
+
+// Code implements codec.Value.
+func (v *Coverage) Code(c *codec.Coder) {
+	v.Checkpoint.Code(c)
+	codec.Uint(c, &v.LastSegment)
+}
+
+// CoversSegment reports whether a segment was closed and fully cut at the checkpoint's position.
+func (v *Coverage) CoversSegment(key SegmentKey) bool {
+	_, wasLive := protocol.SearchFloors(v.TrimPositions[key.Shard], key.ID)
+	return key.ID <= v.LastSegment && !wasLive
+}
+
+// GetCoveredPrefix returns the records of a segment that log servers may have trimmed.
+func (v *Coverage) GetCoveredPrefix(stored *protocol.SegmentState) protocol.Prefix {
+	positions := v.TrimPositions[stored.Shard]
+	if index, wasLive := protocol.SearchFloors(positions, stored.ID); wasLive {
+		return positions[index].GetPrefix()
+	} else if stored.ID <= v.LastSegment {
+		return stored.GetCommitted()
+	}
+	return protocol.Prefix{Last: stored.First - 1}
+}
+
+// TrimPositionList is sorted by segment ID, and immutable.
+type TrimPositionList []protocol.SegmentTail
+
+// Code implements codec.Value.
+func (f *TrimPositionList) Code(c *codec.Coder) { codec.Values(c, (*[]protocol.SegmentTail)(f)) }
+
+// CheckpointState is the row that describes checkpoints and trimming.
+type CheckpointState struct {
+	LastAttempt uint64
+	// Begun is the only attempt that may commit. Its number is LastAttempt, or 0 if there is none.
+	Begun, Committed Coverage
+	// IsUnchanged means that only commits, trims and the starts of terms have been applied since LastAttempt began.
+	IsUnchanged bool
+	// The cuts through TrimmedCut, which ends at TrimmedPosition, are deleted. Checkpoint TrimmedCheckpoint covers all that is deleted.
+	TrimmedCut, TrimmedPosition, TrimmedCheckpoint uint64
+}
+
+// Code implements codec.Value.
+func (p *CheckpointState) Code(c *codec.Coder) {
+	p.Begun.Code(c)
+	p.Committed.Code(c)
+	c.Bool(&p.IsUnchanged)
+	for _, field := range []*uint64{&p.LastAttempt, &p.TrimmedCut, &p.TrimmedPosition, &p.TrimmedCheckpoint} {
+		codec.Uint(c, field)
+	}
+}
+
+func makeTrimPositionKey(attempt uint64, shard cluster.ShardID) []byte {
+	return binary.BigEndian.AppendUint64(makeKey(prefixTrimPositions, attempt), uint64(shard))
+}
+
+func (s *State) addLoadedTrimPositions(keySuffix []byte, positions *TrimPositionList) {
+	owner := &s.Committed
+	if binary.BigEndian.Uint64(keySuffix) != owner.Number {
+		owner = &s.Begun
+	}
+	if owner.TrimPositions == nil {
+		owner.TrimPositions = map[cluster.ShardID]TrimPositionList{}
+	}
+	owner.TrimPositions[cluster.ShardID(binary.BigEndian.Uint64(keySuffix[8:]))] = *positions
+}
+
+func (s *State) writeCheckpointState(store raftstore.Transaction) {
+	s.writeRow(store, []byte{prefixCheckpoint}, &s.CheckpointState)
+}
+
+// recordChange makes the next checkpoint necessary.
+func (s *State) recordChange(store raftstore.Transaction) {
+	if s.IsUnchanged {
+		s.IsUnchanged = false
+		s.writeCheckpointState(store)
+	}
+}
+
+// beginAttempt draws the next attempt's number, and fixes its position and trim positions.
+// No earlier attempt can commit afterwards.
+func (s *State) beginAttempt(store raftstore.Transaction) {
+	clearCoverage(store, &s.Begun)
+	s.LastAttempt++
+	s.IsUnchanged, s.Begun.LastSegment = true, s.LastSegment
+	s.Begun.Number, s.Begun.Head.Position, s.Begun.Cut = s.LastAttempt, s.LastPosition, s.LastCut
+	s.Begun.TrimPositions = map[cluster.ShardID]TrimPositionList{}
+	for _, live := range s.LiveSegments {
+		positions := s.Begun.TrimPositions[live.Shard]
+		if positions == nil {
+			positions = make(TrimPositionList, 0, s.OpenCounts[live.Shard])
+		}
+		s.Begun.TrimPositions[live.Shard] = append(positions, protocol.SegmentTail{Segment: live.ID, Tail: live.Cut, Hash: live.CutHash})
+	}
+	for shard, positions := range s.Begun.TrimPositions {
+		slices.SortFunc(positions, func(a, b protocol.SegmentTail) int { return cmp.Compare(a.Segment, b.Segment) })
+		s.writeRow(store, makeTrimPositionKey(s.LastAttempt, shard), &positions)
+	}
+	s.writeCheckpointState(store)
+}
+
+// commitCheckpoint does nothing unless proposed is the result of the attempt that began last.
+func (s *State) commitCheckpoint(store raftstore.Transaction, proposed checkpoint.Checkpoint) {
+	if proposed.Number != s.Begun.Number {
+		return
+	}
+	clearCoverage(store, &s.Committed)
+	s.Committed, s.Begun = s.Begun, Coverage{}
+	s.Committed.Checkpoint = proposed
+	s.writeCheckpointState(store)
+}
+
+func clearCoverage(store raftstore.Transaction, cleared *Coverage) {
+	for shard := range cleared.TrimPositions {
+		store.Delete(makeTrimPositionKey(cleared.Number, shard))
+	}
+	*cleared = Coverage{}
+}
+
+// SegmentKey identifies a segment's row.
+type SegmentKey struct {
+	Shard cluster.ShardID
+	ID    protocol.SegmentID
+}
+
+// Code implements codec.Value.
+func (k *SegmentKey) Code(c *codec.Coder) {
+	codec.Uint(c, &k.Shard)
+	codec.Uint(c, &k.ID)
+}
+
+// GetLastTrimmableCut excludes the cuts that a restart replays.
+func (s *State) GetLastTrimmableCut() uint64 { return min(s.Committed.Cut, s.StoredCut) }
+
+// trimRows deletes those of the command's cuts and segments that the committed checkpoint covers.
+// A shard's newest segment stays, because it ends the listing from which a log server proves a drain.
+func (s *State) trimRows(store raftstore.Transaction, trim *Command) {
+	if s.TrimmedCut < trim.Cut && trim.Cut <= s.GetLastTrimmableCut() {
+		store.DeleteRange(makeKey(prefixCut, s.TrimmedCut+1), makeKey(prefixCut, trim.Cut+1))
+		s.TrimmedCut, s.TrimmedPosition = trim.Cut, trim.Position
+	}
+	for _, key := range trim.SegmentKeys {
+		if s.Committed.CoversSegment(key) && key.ID < s.NewestSegments[key.Shard] {
+			store.Delete(makeSegmentKey(key.Shard, key.ID))
+		}
+	}
+	s.TrimmedCheckpoint = s.Committed.Number
+	s.writeCheckpointState(store)
+}

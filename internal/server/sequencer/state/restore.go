@@ -1,0 +1,153 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// A restore skips these many values, which the lost part of the history may have given out.
+const (
+	RestoreSegmentGap = 1 << 32
+	RestoreViewGap    = 1 << 20
+	restoreEpochGap   = 1_000_000
+)
+
+// applyRestore begins the history of restore.view, and fences every writer.
+func (s *State) applyRestore(store raftstore.Transaction, restore *Command) error {
+	if restore.DropsUncut {
+		if err := s.truncateHistory(store, restore.ShortSegments); err != nil {
+			return err
+		}
+	}
+	for _, log := range s.Logs {
+		log.Epoch, log.Generation = log.Epoch+restoreEpochGap, log.Generation+restoreEpochGap
+		log.Owner, log.Gateway, log.isStale = 0, 0, false
+		s.writeLog(store, log)
+	}
+	s.staleLogs, s.StoredCut, s.LastSegment, s.View = nil, s.LastCut, restore.Segment, restore.View
+	s.writeCounters(store)
+	s.writeRow(store, []byte{prefixView}, s.View)
+	s.setLoss(store, "")
+	if s.Begun.Number != 0 {
+		clearCoverage(store, &s.Begun) // its position may have been dropped
+		s.writeCheckpointState(store)
+	}
+	return nil
+}
+
+func readCut(store raftstore.Reader, number uint64) (*protocol.Cut, error) {
+	cut := new(protocol.Cut)
+	found, err := readRow(store, makeKey(prefixCut, number), cut)
+	if err == nil && !found {
+		err = fmt.Errorf("the sequencer state lacks cut %d", number)
+	}
+	return cut, err
+}
+
+// truncateHistory deletes the cuts from the first that passes a tail of ShortSegments, and ends every log at its last remaining position.
+func (s *State) truncateHistory(store raftstore.Transaction, shortSegments []protocol.SegmentTail) error {
+	firstDeleted, err := s.deleteCuts(store, shortSegments)
+	if err != nil {
+		return err
+	}
+	if err := s.reviveSegments(store, firstDeleted); err != nil {
+		return err
+	}
+	for _, agent := range slices.Sorted(maps.Keys(s.Logs)) {
+		log := s.Logs[agent]
+		if len(log.Live) > 0 {
+			log.Last = log.Live[0] // the later segments become empty, and begin past the log's end
+		}
+		for _, live := range log.Live {
+			if !live.Closed {
+				s.OpenCounts[live.Shard]--
+			}
+			live.Closed, live.End, live.EndHash = true, live.Cut, live.CutHash
+			s.removeLiveSegment(live)
+			s.writeSegment(store, live)
+		}
+		log.Live = nil
+	}
+	for name, position := range s.Tags {
+		if position > s.LastPosition {
+			_ = s.deleteTag(store, name) // the tag exists
+		}
+	}
+	return nil
+}
+
+// deleteCuts returns the earliest deleted entry of each segment.
+func (s *State) deleteCuts(
+	store raftstore.Transaction, shortSegments []protocol.SegmentTail,
+) (map[protocol.SegmentID]protocol.CutEntry, error) {
+	storedTails, firstDeleted := map[protocol.SegmentID]uint64{}, map[protocol.SegmentID]protocol.CutEntry{}
+	for _, short := range shortSegments {
+		storedTails[short.Segment] = short.Tail
+	}
+	for ; len(storedTails) > 0; s.LastCut-- {
+		cut, err := readCut(store, s.LastCut)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range cut.Entries {
+			if firstDeleted[entry.Segment] = entry; entry.First <= storedTails[entry.Segment]+1 {
+				delete(storedTails, entry.Segment)
+			}
+		}
+		store.Delete(makeKey(prefixCut, cut.Number))
+		s.LastPosition = cut.FirstPosition - 1
+	}
+	return firstDeleted, nil
+}
+
+// reviveSegments makes the segments of firstDeleted live, and cut as far as the remaining cuts say.
+func (s *State) reviveSegments(store raftstore.Reader, firstDeleted map[protocol.SegmentID]protocol.CutEntry) error {
+	lacksHash := map[protocol.SegmentID]bool{}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(firstDeleted))) {
+		revived, err := s.reviveSegment(store, firstDeleted[id].Shard, id)
+		if err != nil {
+			return err
+		}
+		if revived.Cut, revived.CutHash = firstDeleted[id].First-1, 0; revived.Cut >= revived.First {
+			lacksHash[id] = true
+		}
+	}
+	for number := s.LastCut; len(lacksHash) > 0 && number > s.Committed.Cut; number-- {
+		cut, err := readCut(store, number)
+		if err != nil {
+			return err
+		}
+		for _, entry := range cut.Entries {
+			if lacksHash[entry.Segment] {
+				s.Segments[entry.Segment].CutHash = entry.Hash
+				delete(lacksHash, entry.Segment)
+			}
+		}
+	}
+	for id := range lacksHash { // the earlier cuts may be trimmed
+		s.Segments[id].CutHash = s.Committed.GetCoveredPrefix(&s.Segments[id].SegmentState).Hash
+	}
+	return nil
+}
+
+// reviveSegment returns a live segment, or loads it as the oldest live one of its log.
+func (s *State) reviveSegment(store raftstore.Reader, shard cluster.ShardID, id protocol.SegmentID) (*Segment, error) {
+	if live := s.Segments[id]; live != nil {
+		return live, nil
+	}
+	revived := new(Segment)
+	if found, err := readRow(store, makeSegmentKey(shard, id), &revived.SegmentState); err != nil {
+		return nil, err
+	} else if !found {
+		return nil, fmt.Errorf("the sequencer state lacks segment %d of shard %d", id, shard)
+	}
+	revived.AgentLog = s.Logs[revived.Agent]
+	revived.AgentLog.Live = slices.Insert(revived.AgentLog.Live, 0, revived)
+	s.addLiveSegment(revived)
+	return revived, nil
+}
