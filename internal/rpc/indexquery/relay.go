@@ -50,6 +50,9 @@ func RegisterRelayCalls(calls *transport.CallServer, dialer *transport.Dialer) {
 		}
 		return slots
 	})
+	registerRelayCall(calls, dialer, protocol.WaitForTurnCall, func(request *protocol.WaitForTurn) cluster.SlotSet {
+		return cluster.NewSlotSet(cluster.GetPathSlot(request.Path))
+	})
 	registerRelayCall(calls, dialer, protocol.VerifyContentCall, func(request *protocol.VerifyContent) (slots cluster.SlotSet) {
 		slots.Add(cluster.GetPathSlot(request.Path))
 		return slots

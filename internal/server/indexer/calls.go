@@ -18,6 +18,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	transport.HandleCall(calls, protocol.ReadPositionsCall, auth.Node, redirectIfNotHeld(reader, reader.readPositions))
 	transport.HandleCall(calls, protocol.ReadReceiptsCall, auth.Node, redirectIfNotHeld(reader, reader.readReceipts))
 	transport.HandleCall(calls, protocol.ReadWinnersCall, auth.Node, redirectIfNotHeld(reader, reader.readWinners))
+	transport.HandleCall(calls, protocol.WaitForTurnCall, auth.Writer, redirectIfNotHeld(reader, newTurnService(lifetime, reader).waitForTurn))
 	transport.HandleCall(calls, protocol.ReadSlotChunkCall, auth.Node, slotcopy.NewServer(lifetime, s.store).ReadChunk)
 	transport.HandleCall(calls, protocol.VerifyContentCall, auth.Reader, s.verifier.verifyContent)
 	transport.HandleCall(calls, protocol.ReadStateCall, auth.Reader, reader.readState)
