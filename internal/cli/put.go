@@ -27,6 +27,8 @@ func newPutCommand() *cobra.Command {
 	var mode client.Mode
 	command.Flags().TextVar(&mode, "mode", client.ModeKeep,
 		"`mode`: file, executable, symlink or submodule (default: the current mode, or file)")
+	command.Flags().BoolVar(&flags.rebases, "rebase", false,
+		"after a conflict, merge the edit onto the current version and save again, until --timeout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, err := resolveFilePath(arguments[0])
 		if err != nil {

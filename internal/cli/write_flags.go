@@ -23,6 +23,8 @@ type writeFlags struct {
 	message, wait string
 	timeout       time.Duration
 	asJSON        *bool
+	// rebases is a flag of put only.
+	rebases bool
 }
 
 // buildOperations returns the operations of a command's change.
@@ -39,6 +41,9 @@ func addWriteFlags(command *cobra.Command) *writeFlags {
 func (f *writeFlags) saveChange(command *cobra.Command, build buildOperations) error {
 	if f.wait != "outcome" && f.wait != "durable" {
 		return newUsageError("--wait is %q, expected outcome or durable", f.wait)
+	}
+	if f.rebases && f.wait != "outcome" {
+		return newUsageError("--rebase needs the outcome, but --wait is %q", f.wait)
 	}
 	if err := validateTimeout(f.timeout); err != nil {
 		return err
@@ -68,7 +73,12 @@ func (f *writeFlags) saveChange(command *cobra.Command, build buildOperations) e
 	if err != nil {
 		return err
 	}
-	return printReceipt(command, receipt, *f.asJSON)
+	if err = printReceipt(command, receipt, *f.asJSON); f.rebases && errors.Is(err, errConflict) {
+		if _, cause := store.RebaseChange(ctx, receipt.Agent, receipt.Sequence); errors.Is(cause, client.ErrMergeConflict) {
+			err = fmt.Errorf("%w\n  %s", err, cause.Error())
+		}
+	}
+	return err
 }
 
 func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name string, change client.Change) (client.Receipt, error) {
@@ -76,19 +86,29 @@ func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name
 	if err != nil {
 		return client.Receipt{}, err
 	}
+	saveChange := agent.Save
+	if f.rebases {
+		saveChange = agent.SaveWithRebase
+	} else if f.wait == "durable" {
+		saveChange = func(ctx context.Context, change client.Change) (client.Receipt, error) {
+			return saveUntilDurable(ctx, agent, change)
+		}
+	}
+	receipt, err := saveChange(ctx, change)
+	if errors.Is(err, client.ErrUnavailable) && receipt.Status == client.StatusConflict {
+		return receipt, nil // the timeout ended between two attempts
+	} else if errors.Is(err, client.ErrUnavailable) && receipt.Sequence != 0 {
+		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s",
+			err, name, receipt.Sequence, agent.Epoch(), f.formatConnectionFlags())
+	}
+	return receipt, err
+}
+
+func saveUntilDurable(ctx context.Context, agent *client.Agent, change client.Change) (client.Receipt, error) {
 	agent.LoadDeltaBases(ctx, change)
 	pending, err := agent.Submit(change)
 	if err != nil {
 		return client.Receipt{}, err
 	}
-	waitForReceipt := pending.WaitForOutcome
-	if f.wait == "durable" {
-		waitForReceipt = pending.WaitUntilDurable
-	}
-	receipt, err := waitForReceipt(ctx)
-	if errors.Is(err, client.ErrUnavailable) {
-		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s",
-			err, name, pending.Sequence(), agent.Epoch(), f.formatConnectionFlags())
-	}
-	return receipt, err
+	return pending.WaitUntilDurable(ctx)
 }

@@ -89,6 +89,8 @@ var routesByRole = map[cluster.Role][]route{
 		{"GET", "/v1/agents/own-1/changes/1", auth.Reader}, {"GET", "/v1/agents/own-1", auth.Reader},
 		{"PUT", "/v1/tags/a", auth.Writer}, {"DELETE", "/v1/tags/a", auth.Writer},
 		{"POST", "/v1/agents/own-1/open", auth.Writer}, {"PUT", "/v1/agents/own-1/changes/1", auth.Writer},
+		{"GET", "/v1/agents/other/changes/1/rebase", auth.Reader},
+		{"POST", "/v1/agents/own-1/changes/1/turn", auth.Writer}, {"POST", "/v1/agents/other/changes/1/turn", auth.Admin},
 		{"POST", "/v1/agents/other/open", auth.Admin}, {"PUT", "/v1/agents/other/changes/1", auth.Admin},
 		{"POST", "/v1/tokens", auth.Admin},
 		// The tunnel must not lend the gateway's certificate. Node 2 is a sequencer.

@@ -109,6 +109,11 @@ func (r *Reader) GetChange(ctx context.Context, position uint64) (*change.Publis
 	return r.indexers.GetChange(ctx, position)
 }
 
+// FindChange returns a published change by its agent and sequence, or NotFound.
+func (r *Reader) FindChange(ctx context.Context, agent string, sequence uint64) (*change.Published, error) {
+	return r.indexers.FindChange(ctx, protocol.ChangeQuery{Agent: agent, Sequence: sequence})
+}
+
 // StatChangeFile returns the entry that the change at position put at path, even if it lost.
 func (r *Reader) StatChangeFile(ctx context.Context, position uint64, path string) (change.Entry, error) {
 	if err := change.ValidatePath(path); err != nil {

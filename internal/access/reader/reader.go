@@ -58,6 +58,9 @@ func (r *Reader) WithMinPosition(position uint64) *Reader {
 	return &copied
 }
 
+// WithSeenPosition is WithMinPosition at the newest position that this client has seen.
+func (r *Reader) WithSeenPosition() *Reader { return r.WithMinPosition(r.dialer.GetSeenPosition()) }
+
 // WithPublishTimeout returns a copy of r that waits up to timeout for a position.
 func (r *Reader) WithPublishTimeout(timeout time.Duration) *Reader {
 	copied := *r

@@ -106,7 +106,16 @@ func (r *Reader) ReadSmallFileAt(ctx context.Context, at, path string) (uint64, 
 
 // ReadFiles returns one file for each path. An absent file has Version 0.
 func (r *Reader) ReadFiles(ctx context.Context, position uint64, paths []string) ([]File, error) {
-	entries, err := r.StatFiles(ctx, position, paths)
+	return r.readFiles(ctx, r.selectPosition(ctx, position), paths)
+}
+
+// ReadLatestFiles is ReadFiles at one position, which is no older than any that this client has seen.
+func (r *Reader) ReadLatestFiles(ctx context.Context, paths []string) ([]File, error) {
+	return r.readFiles(ctx, r.selectLatest(ctx), paths)
+}
+
+func (r *Reader) readFiles(ctx context.Context, at protocol.PositionSelector, paths []string) ([]File, error) {
+	_, entries, err := r.queryEntries(ctx, at, paths)
 	if err != nil {
 		return nil, err
 	}

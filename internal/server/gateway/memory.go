@@ -36,6 +36,8 @@ type memory struct {
 	saves tieredBudget
 	// loads is for responses on their way into the spool.
 	loads tieredBudget
+	// rebases is for the operations of changes that are being rebased, and merges for the merge of one file.
+	rebases, merges tieredBudget
 	// scans is for the pages of streams that merge every group, and pages for those of other streams.
 	scans, pages *budget
 	// pageShares has a part of pages for each set of slots, so that the streams of a group that is down leave room for others.
@@ -46,10 +48,12 @@ type memory struct {
 
 func newMemory(directory string) *memory {
 	return &memory{
-		spool: spool.NewStore(spool.Options{Directory: directory, MemoryBytes: 256 << 20, DiskBytes: 16 << 30, Timeout: memoryTimeout}),
-		saves: tieredBudget{newBudget(128 << 20), newBudget(512 << 20)},
-		loads: tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
-		scans: newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
+		spool:   spool.NewStore(spool.Options{Directory: directory, MemoryBytes: 256 << 20, DiskBytes: 16 << 30, Timeout: memoryTimeout}),
+		saves:   tieredBudget{newBudget(128 << 20), newBudget(512 << 20)},
+		loads:   tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
+		rebases: tieredBudget{newBudget(32 << 20), newBudget(128 << 20)},
+		merges:  tieredBudget{newBudget(32 << 20), newBudget(512 << 20)},
+		scans:   newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
 		// A large buffer gets three quarters of MemoryBytes.
 		overflowSpool: spool.NewStore(spool.Options{Directory: directory, MemoryBytes: maxSaveBodyBytes * 4 / 3, Timeout: memoryTimeout}),
 	}
