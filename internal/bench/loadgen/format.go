@@ -59,6 +59,12 @@ func (r *Report) Format() string {
 			window.Offered, window.Refused, window.Unanswered, window.MaxAck, window.MaxOutcome)
 	}
 	rows.addSaves("saves", &r.SaveReport)
+	if r.Edits != nil {
+		if rows.addEdits("edits", &r.Edits.EditCounts); r.Edits.Burst != nil {
+			rows.addEdits("burst edits", r.Edits.Burst)
+		}
+		rows.addErrors(r.Edits.Errors)
+	}
 	rows.addAgents(&r.Agents)
 	for _, name := range slices.Sorted(maps.Keys(r.SideSaves)) {
 		rows.addSaves(name, r.SideSaves[name])

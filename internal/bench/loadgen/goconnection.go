@@ -74,6 +74,10 @@ func (w goWriter) submit(_ context.Context, request *request, observer client.Ob
 	return w.agent.SubmitObserved(request.convertToChange(), observer)
 }
 
+func (w goWriter) retryWithRebase(ctx context.Context, edit client.Change, lost client.Receipt) (client.Receipt, error) {
+	return w.agent.RetryWithRebase(ctx, edit, lost)
+}
+
 func (r *request) convertToChange() client.Change {
 	files := make([]client.Operation, len(r.Operations))
 	for index := range r.Operations {
