@@ -29,7 +29,9 @@ func newSaveCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&options.ResolvedPaths, "resolved", nil,
 		"resolve the conflicts at or below `path` with what is there now; may be repeated")
 	command.Flags().StringArrayVar(&options.IncludedPaths, "include", nil,
-		"also save the formerly ignored files at or below `path`; may be repeated")
+		"also save the formerly ignored files at or below `path`, or the ignored file that it names; may be repeated")
+	command.Flags().BoolVar(&options.AllowDeletions, "allow-deletions", false,
+		"save the deletions that may be half of a move: beside an omitted path, of a submodule, or of a file that an ignore rule matches")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		debug.SetGCPercent(scanGCPercent)
 		local, err := flags.openCheckout()
@@ -83,6 +85,11 @@ func printSaveResult(command *cobra.Command, result *checkout.SaveResult, asJSON
 		return printJSON(command, map[string]string{"status": "unchanged"})
 	case receipt == nil:
 		return printText(command, "nothing to save\n")
+	}
+	if result.Receipt != nil && receipt.Status == client.StatusApplied {
+		for _, path := range result.DeletedPaths {
+			command.PrintErrln("cutlog: deleted", quoteText(path))
+		}
 	}
 	err := printReceipt(command, *receipt, asJSON)
 	if errors.Is(err, errConflict) {

@@ -20,7 +20,8 @@ func init() { registerCommand(groupDirectory, newSyncCommand) }
 func newSyncCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "sync", Short: "Move the checkout to another position", Args: refuseArguments,
-		Long:    "Move the checkout forwards or backwards, and merge local edits into the new files.\nThe exit code is 3 if an edit conflicts.",
+		Long: "Move the checkout forwards or backwards, and merge local edits into the new files.\nThe exit code is 3 if an edit conflicts.\n" +
+			"A sync to an earlier position changes nothing, and exits with 1, if an edit would not survive the sync back.",
 		Example: "  cutlog sync\n  cutlog sync --at import",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
@@ -89,6 +90,9 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 	warnAboutSkipped(f.command, result.Undecodable)
 	warnAboutSkipped(f.command, result.Withheld)
 	warnAboutPreserved(f.command, result.Preserved)
+	for _, rename := range result.Renamed {
+		f.command.PrintErrf("cutlog: the store renamed %s to %s, and your edit moved with it\n", quoteText(rename.From), quoteText(rename.To))
+	}
 	if *f.asJSON {
 		err = printJSON(f.command, map[string]any{
 			"from": result.From, "position": result.To, "written": result.WrittenCount, "deleted": result.DeletedCount,
@@ -96,6 +100,9 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(result.Skipped, newOmissionNote),
 			"preserved": mapSlice(result.Preserved, newOmissionNote), "withheld": mapSlice(result.Withheld, newOmissionNote),
 			"undecodable": mapSlice(result.Undecodable, newOmissionNote),
+			"renamed": mapSlice(result.Renamed, func(rename checkout.Rename) map[string]change.JSONPath {
+				return map[string]change.JSONPath{"from": change.NewJSONPath(rename.From), "to": change.NewJSONPath(rename.To)}
+			}),
 		})
 	} else {
 		err = printText(f.command, "at position %d: %d written, %d deleted, %d merged\n",

@@ -57,7 +57,7 @@ func TestSaveFindsEveryEditAndHonorsGitignore(t *testing.T) {
 
 	require.Contains(t, f.RunIn(directory, 0, "changes").Stdout, "deleted  directory/a/b\n")
 	require.Contains(t, f.RunIn(filepath.Join(directory, "src"), 0, "save", "keep.o").Stdout, "applied at position 2")
-	require.Contains(t, f.RunIn(directory, 0, "save").Stderr, "nested git repository")
+	require.Contains(t, f.RunIn(directory, 0, "save", "--allow-deletions").Stderr, "nested git repository")
 	require.Equal(t, "nothing to save\n", f.RunIn(directory, 0, "save").Stdout)
 	require.Contains(t, f.RunIn(directory, 1, "save", "misspelled").Stderr, "misspelled does not exist")
 

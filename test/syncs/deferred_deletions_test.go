@@ -1,12 +1,18 @@
 package syncs
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestForwardStepOfABisectionKeepsAnUnsavedDeletion(t *testing.T) {
@@ -66,4 +72,31 @@ func TestDeferredDeletionOfASubmoduleThatReplacesADirectory(t *testing.T) {
 	f.RunIn(directory, 0, "sync", "--at", "1")
 	f.RunIn(directory, 0, "sync")
 	require.Equal(t, "deleted  path\n", f.RunIn(directory, 0, "changes").Stdout)
+}
+
+func TestKilledSyncKeepsTheDeletionOfASubmodule(t *testing.T) {
+	const submoduleCount, attemptCount = 500, 3
+	f := startFixture(t)
+	directories, submodules := tree{}, tree{}
+	for index := range submoduleCount {
+		directories[fmt.Sprintf("d%d/file", index)], submodules[fmt.Sprint("d", index)] = "1", submodule
+	}
+	position := f.SaveFiles("setup", directories)
+	f.ReplaceTree(directories, submodules)
+	// The kill must precede the commit of the batch, so an attempt can miss.
+	for range attemptCount {
+		directory := f.CreateCheckout()
+		runShell(t, directory, "rmdir d*")
+		invocation := testcluster.Invocation{Arguments: []string{"sync", "--at", position}, Directory: directory, Environment: f.GetEnvironment()}
+		command := testcluster.NewCommand(t, invocation)
+		require.NoError(t, command.Start())
+		require.Eventually(t, func() bool {
+			_, err := os.Stat(filepath.Join(directory, "d0"))
+			return err == nil
+		}, testcluster.Timeout, 100*time.Microsecond)
+		_, _ = command.Process.Kill(), command.Wait() // it may have ended
+		f.RunIn(directory, 0, "sync", "--at", position)
+		f.RunIn(directory, 0, "sync")
+		require.Equal(t, submoduleCount, strings.Count(f.RunIn(directory, 0, "changes").Stdout, "deleted"))
+	}
 }

@@ -4,9 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
-	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted(t *testing.T) {
@@ -33,13 +30,12 @@ func TestSyncAcceptsEqualMovesAndDeletions(t *testing.T) {
 	require.Equal(t, ".gitignore\nadded\ndeleted\nnew\nthird\n", f.Run("ls"))
 }
 
-func TestKnownIssueSyncMissesAMoveOfADeletedFile(t *testing.T) {
+func TestMoveOfAFileThatTheStoreDeletedIsANewFile(t *testing.T) {
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{"old": "debug\n"})
 	directory := f.CreateCheckout()
 	runShell(t, directory, "mv old new")
 	f.SaveFiles("other", tree{"old": absent})
-	result := f.Invoke(testcluster.Invocation{Arguments: []string{"sync"}, Directory: directory})
-	require.Contains(t, []int{0, exitConflict}, result.ExitCode, result.Stderr)
-	knownissue.ExpectFailure(t, result.ExitCode == exitConflict, "sync reports a conflict", result.Stdout)
+	f.RunIn(directory, 0, "sync")
+	require.Equal(t, "added    new\n", f.RunIn(directory, 0, "changes").Stdout)
 }

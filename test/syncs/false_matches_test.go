@@ -48,7 +48,7 @@ func TestRenamedTrackedFilesAreNotWithheld(t *testing.T) {
 		tree{"defaults/app.json": "{}", "static/page": "1", "static/empty": "", "tools/build/main.go": "2"},
 		tree{"app.json": "{}", "dist/page": "1", "dist/empty": "", "build/object": "3"})
 	runShell(t, directory, "mv defaults config; mv static public; rm -r build; mv tools internal; echo edit >internal/build/main.go")
-	f.RunIn(directory, 0, "save")
+	f.RunIn(directory, 0, "save", "--allow-deletions")
 	require.Equal(t, ".gitignore\nconfig/app.json\ninternal/build/main.go\npublic/empty\npublic/page\n", f.Run("ls"))
 }
 
@@ -57,9 +57,9 @@ func TestSaveRefusesARenameWhoseEditedTargetIsWithheld(t *testing.T) {
 	directory := f.createWithheldCheckout("build/\n", tree{"tools/build/main.go": "1"}, tree{"build/object": "2"})
 	runShell(t, directory, "mv tools internal; echo edit >internal/build/main.go")
 	for range 2 {
-		require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "tools/build/main.go may have moved to internal/build/main.go")
+		require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "internal/build/main.go has the name")
 	}
-	f.RunIn(directory, 0, "save", "--include", "internal/build/main.go")
+	f.runAdvisedCommand(directory, f.RunIn(directory, 1, "save").Stderr)
 	require.Equal(t, ".gitignore\ninternal/build/main.go\n", f.Run("ls"))
 }
 

@@ -45,7 +45,7 @@ func TestWithheldFileStaysWithheldAtANewPath(t *testing.T) {
 				if strings.HasPrefix(script, "cp ") {
 					f.excludeRefusedPaths(filepath.Dir(directory))
 				}
-				f.RunIn(directory, 0, "save")
+				f.RunIn(directory, 0, "save", "--allow-deletions")
 				require.Equal(t, "public", f.Run("cat", fmt.Sprint(name, "/source/", index)))
 			}
 			require.NotContains(t, f.Run("diff", position), "SECRET")
@@ -71,8 +71,8 @@ func TestMovedWithheldFileIsNeitherMergedNorImported(t *testing.T) {
 
 	f.RunIn(directory, 0, "save", "--include", "keys/public")
 	runShell(t, directory, "mv keys moved")
-	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "keys/public may have moved to moved/public")
-	f.RunIn(directory, 0, "save", "--include", "moved/public")
+	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "keys/public is deleted")
+	f.RunIn(directory, 0, "save", "--allow-deletions", "--include", "moved/public")
 	require.NotContains(t, f.Run("diff", "0"), "SECRET")
 }
 

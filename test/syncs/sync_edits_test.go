@@ -57,8 +57,8 @@ func TestArrivingIgnoreRuleDoesNotHideUnsavedFiles(t *testing.T) {
 	require.Contains(t, f.RunIn(directory, 0, "changes").Stdout, "build/moved")
 	f.RunIn(directory, 0, "sync")
 
-	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "plan may have moved to build/moved")
-	require.Contains(t, f.RunIn(directory, 0, "save", "--include", "build").Stderr, "skipped cache")
+	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "plan is deleted, and may have moved to build")
+	require.Contains(t, f.RunIn(directory, 0, "save", "--allow-deletions", "--include", "build").Stderr, "skipped cache")
 	require.Equal(t, ".gitignore\nbuild/moved\n", f.Run("ls"))
 	campaigntest.EditFiles(t, directory, tree{".cutlog/exclude": "cache\n"})
 	require.Empty(t, f.RunIn(directory, 0, "changes").Stderr)

@@ -1,8 +1,8 @@
 package syncs
 
 import (
-	"path"
-	"regexp"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,62 +10,74 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-var preservedFileWarning = regexp.MustCompile(`cutlog: (\S+): .* that version is in (\S+)`)
-
-// syncAndReadPreservedFiles syncs to each of positions, and returns the copies that the warnings name, by their original paths.
-func (f *fixture) syncAndReadPreservedFiles(directory string, positions ...string) tree {
-	files := tree{}
-	for _, position := range positions {
-		for _, match := range preservedFileWarning.FindAllStringSubmatch(f.RunIn(directory, 0, "sync", "--at", position).Stderr, -1) {
-			files[match[1]] = gittest.ReadTree(f.T, directory+"/"+path.Dir(match[2]))[path.Base(match[2])]
-		}
-	}
-	return files
+// requireSyncIsRefused requires that a sync to position names exactly paths and changes nothing, and that its advice works.
+func (f *fixture) requireSyncIsRefused(directory, position string, paths ...string) {
+	f.T.Helper()
+	files, changes := gittest.ReadTree(f.T, directory), f.RunIn(directory, 0, "changes")
+	refusal := f.RunIn(directory, 1, "sync", "--at", position).Stderr
+	require.Contains(f.T, refusal, ":\n  "+strings.Join(paths, "\n  ")+"\nsave or discard")
+	require.Equal(f.T, files, gittest.ReadTree(f.T, directory))
+	require.Equal(f.T, changes, f.RunIn(directory, 0, "changes"))
+	require.Contains(f.T, f.runAdvisedCommand(directory, refusal), "at position "+position)
 }
 
-func TestSyncToAnEarlierPositionPreservesEditsThatUndoAChange(t *testing.T) {
+func TestSyncToAnEarlierPositionRefusesEditsThatWouldNotReturn(t *testing.T) {
 	f, good := startFixture(t), formatNumberedLines("line", 20)
-	original := tree{"whole": good, "hunk": good, "part": good, "mode": "1", "deleted": "1", "other": "1"}
+	original := tree{
+		".gitattributes": "union merge=union\n", "whole": good, "hunk": good, "part": good, "mode": "1", "deleted": "1", "other": "1",
+		"union": "old\n", "overlap": "old\n", "binary": "\x001", "disjoint": good, "removed": "1",
+	}
 	f.SaveFiles("setup", original)
 	f.SaveFiles("setup", tree{
 		"whole": "bug\n" + good, "hunk": "bug\n" + good, "part": "bug\n" + good + "feature\n", "mode": "executable:2", "deleted": absent,
+		"union": "bug\n", "overlap": "bug\n", "binary": "\x002", "added": "1", "disjoint": "bug\n" + good, "removed": absent,
 	})
 	directory := f.CreateCheckout()
-	edited := tree{"whole": good, "hunk": good + "edit\n", "part": good + "feature\n", "mode": "2", "deleted": "1"}
-	campaigntest.EditFiles(t, directory, edited)
-	campaigntest.EditFiles(t, directory, tree{"other": "2"})
-	require.Equal(t, edited, f.syncAndReadPreservedFiles(directory, "1"))
-	f.RunIn(directory, 0, "restore", ".")
+	campaigntest.EditFiles(t, directory, tree{
+		"whole": good, "hunk": good + "edit\n", "part": good + "feature\n", "mode": "2", "deleted": "1", "other": "2",
+		"union": "fix\n", "overlap": "fix\n", "binary": "\x003", "added": "2", "disjoint": "bug\n" + good + "edit\n",
+	})
+	paths := []string{"added", "binary", "deleted", "hunk", "mode", "overlap", "part", "union", "whole"}
+	for range 2 { // the second advice needs another directory
+		f.requireSyncIsRefused(directory, "1", paths...)
+	}
+	runShell(t, directory, "rm deleted")
+	f.RunIn(directory, 0, append([]string{"restore"}, slices.Delete(paths, 2, 3)...)...)
+	edited := gittest.ReadTree(t, directory)
+	f.RunIn(directory, 0, "sync", "--at", "1")
+	maps.Copy(original, tree{"other": "2", "disjoint": good + "edit\n"})
 	require.Equal(t, original, gittest.ReadTree(t, directory))
-	require.Empty(t, f.syncAndReadPreservedFiles(directory, "2"))
-	require.Contains(t, f.RunIn(directory, 0, "save").Stderr, "holds 5 unsaved versions")
+	f.RunIn(directory, 0, "sync")
+	require.Equal(t, edited, gittest.ReadTree(t, directory))
 }
 
-func TestForwardStepOfABisectionPreservesAnUndoingEdit(t *testing.T) {
+func TestForwardStepOfABisectionRefusesAnUndoingEdit(t *testing.T) {
 	f, text := startFixture(t), formatNumberedLines("line", 20)
-	edited := tree{"main": "check\n" + text, "helper": "1"}
-	f.SaveFiles("setup", tree{"main": text})
+	edited := tree{"src/main": "check\n" + text, "src/helper": "1"}
+	f.SaveFiles("setup", tree{"src/main": text})
 	f.SaveFiles("setup", edited)
-	f.SaveFiles("setup", tree{"main": text, "helper": absent})
-	directory := f.CreateCheckout()
+	f.SaveFiles("setup", tree{"src/main": text, "src/helper": absent})
+	directory := f.CreateCheckout("--prefix", "src")
 	campaigntest.EditFiles(t, directory, edited)
-	require.Equal(t, edited, f.syncAndReadPreservedFiles(directory, "1", "2", "3"))
+	f.RunIn(directory, 0, "sync", "--at", "1")
+	f.requireSyncIsRefused(directory, "2", "src/helper", "src/main")
+	f.RunIn(directory, 0, "sync")
+	require.Equal(t, edited, gittest.ReadTree(t, directory))
 }
 
-func TestSyncPreservesAFileWhoseDeletionTheCheckoutSaved(t *testing.T) {
+func TestSyncRefusesToAbsorbAFileWhoseDeletionTheCheckoutSaved(t *testing.T) {
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{"helper": "1"})
 	directory := f.CreateCheckout()
 	campaigntest.EditFiles(t, directory, tree{"helper": absent})
 	f.RunIn(directory, 0, "save")
 	campaigntest.EditFiles(t, directory, tree{"helper": "1"})
-	require.Equal(t, tree{"helper": "1"}, f.syncAndReadPreservedFiles(directory, "1", "2"))
+	f.requireSyncIsRefused(directory, "1", "helper")
 }
 
-func TestSyncPreservesAnUndoingEditOfAResolvedConflict(t *testing.T) {
+func TestSyncRefusesAnUndoingEditOfAResolvedConflict(t *testing.T) {
 	f, text := startFixture(t), formatNumberedLines("line", 20)
 	f.SaveFiles("setup", tree{"file": text})
 	directory := f.CreateCheckout()
@@ -73,21 +85,11 @@ func TestSyncPreservesAnUndoingEditOfAResolvedConflict(t *testing.T) {
 	f.SaveFiles("other", tree{"file": "theirs\n" + text + "bug\n"})
 	campaigntest.EditFiles(t, directory, tree{"file": "ours\n" + text})
 	f.RunIn(directory, exitConflict, "sync")
-	edited := tree{"file": "theirs\n" + text}
-	campaigntest.EditFiles(t, directory, edited)
-	require.Equal(t, edited, f.syncAndReadPreservedFiles(directory, "2", "3"))
+	campaigntest.EditFiles(t, directory, tree{"file": "theirs\n" + text})
+	f.requireSyncIsRefused(directory, "2", "file")
 }
 
-func TestSyncPreservesAnEditThatAUnionMergeCannotReverse(t *testing.T) {
-	f := startFixture(t)
-	f.SaveFiles("setup", tree{".gitattributes": "union merge=union\n", "union": "old\n", "disjoint": "old\n1\n2\n"})
-	f.SaveFiles("setup", tree{"union": "bug\n", "disjoint": "new\n1\n2\n"})
-	directory := f.CreateCheckout()
-	campaigntest.EditFiles(t, directory, tree{"union": "fix\n", "disjoint": "new\n1\nedit\n"})
-	require.Equal(t, tree{"union": "fix\n"}, f.syncAndReadPreservedFiles(directory, "1"))
-}
-
-func TestSyncPreservesNeitherIgnoredOutputNorAnEditThatArrives(t *testing.T) {
+func TestSyncRefusesNeitherIgnoredOutputNorAnEditThatArrives(t *testing.T) {
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{"parser.c": "1"})
 	f.SaveFiles("setup", tree{"parser.c": "2"})
@@ -95,42 +97,36 @@ func TestSyncPreservesNeitherIgnoredOutputNorAnEditThatArrives(t *testing.T) {
 	directory := f.CreateCheckout()
 	campaigntest.EditFiles(t, directory, tree{"parser.c": "2", "new": "1"})
 	f.SaveFiles("other", tree{"new": "1"})
-	require.Empty(t, f.syncAndReadPreservedFiles(directory, "4", "2", "1"))
+	for _, position := range []string{"4", "2", "1"} {
+		f.RunIn(directory, 0, "sync", "--at", position)
+	}
 	require.Equal(t, tree{"parser.c": "1"}, gittest.ReadTree(t, directory))
 }
 
-func TestKnownIssueSyncRoundTripDoesNotReapplyAnUndoingEdit(t *testing.T) {
+func TestSyncRefusesAnUndoingEditThatAnEarlierRuleIgnores(t *testing.T) {
 	f := startFixture(t)
-	f.SaveFiles("setup", tree{"file": "good\n"})
-	f.SaveFiles("setup", tree{"file": "bug\n"})
-	directory, edited := f.CreateCheckout(), tree{"file": "good\n"}
-	campaigntest.EditFiles(t, directory, edited)
-	require.Equal(t, edited, f.syncAndReadPreservedFiles(directory, "1", "2"))
-	content := gittest.ReadTree(t, directory)["file"]
-	knownissue.ExpectFailure(t, !strings.Contains(content, "bug"), "the file has its unsaved edit", content)
-}
-
-func TestSyncPreservesAnUndoingEditThatAnEarlierRuleIgnores(t *testing.T) {
-	f := startFixture(t)
-	f.SaveFiles("setup", tree{".gitignore": "added\ntracked\n"})
-	edited := tree{"added": "good", "tracked": "good"}
-	f.SaveFiles("setup", tree{".gitignore": "tracked\n", "added": "good", "tracked": "good"})
-	f.SaveFiles("setup", tree{"added": absent, "tracked": "bug"})
+	f.SaveFiles("setup", tree{".gitignore": "added\n"})
+	f.SaveFiles("setup", tree{".gitignore": "", "added": "good"})
+	f.SaveFiles("setup", tree{"added": absent})
 	directory := f.CreateCheckout()
-	campaigntest.EditFiles(t, directory, edited)
-	f.RunIn(directory, exitConflict, "sync", "--at", "1")
-	require.Equal(t, edited, f.syncAndReadPreservedFiles(directory, "2"))
+	campaigntest.EditFiles(t, directory, tree{"added": "good"})
+	f.RunIn(directory, 0, "sync", "--at", "1")
+	f.requireSyncIsRefused(directory, "2", "added")
 }
 
-func TestSaveRefusesHalfOfARenameWhoseTargetASyncPreserved(t *testing.T) {
+func TestSyncRefusesToSplitAMoveThatUndoesARename(t *testing.T) {
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{"old": "content"})
 	f.SaveFiles("setup", tree{"old": absent, "new": "content"})
+	f.SaveFiles("setup", tree{"other": "1"})
 	directory := f.CreateCheckout()
 	runShell(t, directory, "mv new old")
-	require.Equal(t, tree{"old": "content"}, f.syncAndReadPreservedFiles(directory, "1", "2"))
-	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "new may have moved to old")
-	runShell(t, directory, "mv .cutlog/preserved/* old")
-	f.RunIn(directory, 0, "save")
-	require.Equal(t, "old\n", f.Run("ls"))
+	f.requireSyncIsRefused(directory, "1", "old")
+
+	runShell(t, directory, "mv old new")
+	f.RunIn(directory, 0, "sync", "--at", "1")
+	runShell(t, directory, "rm old")
+	f.requireSyncIsRefused(directory, "2", "old")
+	f.RunIn(directory, 0, "sync")
+	require.Equal(t, "deleted  new\n", f.RunIn(directory, 0, "changes").Stdout)
 }

@@ -1,6 +1,7 @@
 package syncs
 
 import (
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // findAdvisedCommands returns the arguments of the advised `cutlog save --include`, and the advised shell command that excludes the paths.
@@ -24,17 +26,14 @@ func (f *fixture) excludeRefusedPaths(root string) {
 	runShell(f.T, root, excludeScript)
 }
 
-func TestSaveRefusesAPossibleCopyOrMoveUntilAnAdvisedCommandRuns(t *testing.T) {
+func TestSaveRefusesAPossibleCopyUntilAnAdvisedCommandRuns(t *testing.T) {
 	f := startFixture(t)
 	for name, test := range map[string]struct{ rule, script, path string }{
-		"package":     {"keys/", "mv tools/make tools/keys; echo a >tools/keys/a.go; echo b >tools/keys/b.go", "tools/keys/b.go"},
-		"same-path":   {"keys/", "rm -r api/keys; mv tools/make api/keys; echo a >api/keys/a.go; echo b >api/keys/b.go", "api/keys/b.go"},
-		"moved-into":  {"keys/", "rm tools/make/a.go; echo edit >api/keys/c.go", "api/keys/c.go"},
-		"moved-over":  {".env", "mv tools/make/a.go api/.env", "api/.env"},
-		"rewritten":   {".env", "sed s/80/81/ api/.env >settings; rm api/.env", "settings"},
-		"copied":      {"/api/.env", "cp api/.env copy", "copy"},
-		"extracted":   {"keys/", "mv api/keys/key extracted", "extracted"},
-		"edited-copy": {"/api/.env", "mkdir web; cp api/.env web; echo HOST=2 >>web/.env", "web/.env"},
+		"package":              {"keys/", "mv tools/make tools/keys; echo a >tools/keys/a.go; echo b >tools/keys/b.go", "tools/keys/b.go"},
+		"copied":               {"/api/.env", "cp api/.env copy", "copy"},
+		"extracted":            {"keys/", "mv api/keys/key extracted", "extracted"},
+		"extracted-and-edited": {"keys/", "mv api/keys/key extracted; echo HOST=2 >>extracted", "extracted"},
+		"edited-copy":          {"/api/.env", "mkdir web; cp api/.env web; echo HOST=2 >>web/.env", "web/.env"},
 	} {
 		for _, command := range []string{"include", "exclude"} {
 			t.Run(name+"-"+command, func(t *testing.T) {
@@ -42,6 +41,9 @@ func TestSaveRefusesAPossibleCopyOrMoveUntilAnAdvisedCommandRuns(t *testing.T) {
 				f.SaveFiles("setup", campaigntest.PrependDirectory(prefix,
 					tree{".gitignore": test.rule, "tools/make/a.go": "1", "tools/make/b.go": "2"}))
 				root := f.CreateCheckout("--prefix", prefix)
+				if name == "extracted-and-edited" {
+					skipWithoutBirthTimes(t)
+				}
 				ignored := tree{"api/.env": secret + "PORT=80\n"}
 				if test.rule == "keys/" {
 					ignored = tree{"api/keys/key": secret}
@@ -55,7 +57,7 @@ func TestSaveRefusesAPossibleCopyOrMoveUntilAnAdvisedCommandRuns(t *testing.T) {
 				require.Equal(t, position+"\n", f.Run("head"))
 				if command == "exclude" {
 					runShell(t, root, excludeScript)
-					arguments = []string{"save"}
+					arguments = []string{"save", "--allow-deletions"}
 				}
 				f.RunIn(root, 0, arguments...)
 				require.Equal(t, command == "include", strings.Contains(f.Run("ls"), prefix+"/"+test.path))
@@ -77,7 +79,7 @@ func TestRegeneratedWithheldDirectoryFollowsItsParent(t *testing.T) {
 	f := startFixture(t)
 	directory := f.createWithheldCheckout("/api/out/\n", tree{"api/main.go": "1"}, tree{"api/out/key": secret})
 	runShell(t, directory, "rm -r api/out; mkdir api/out; echo new >api/out/other; mv api service")
-	f.RunIn(directory, 0, "save")
+	f.RunIn(directory, 0, "save", "--allow-deletions")
 	require.Equal(t, ".gitignore\nservice/main.go\n", f.Run("ls"))
 }
 
@@ -90,16 +92,45 @@ func TestNewFileInAPartlyTrackedCopyOfAWithheldDirectoryIsRefused(t *testing.T) 
 	require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "web/private/other")
 }
 
-func TestUnrelatedEditsAreSavedBesideOmittedFiles(t *testing.T) {
+func skipWithoutBirthTimes(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	if localfs.GetBirthTime(root, ".") == 0 {
+		t.Skip("the file system of TMPDIR has no birth times")
+	}
+}
+
+func TestCopyStaysRefusedAfterItOrItsOriginalIsEdited(t *testing.T) {
 	f := startFixture(t)
-	directory := f.createWithheldCheckout(".env\ndist/\n",
-		tree{"src/__init__.py": "", "src/page": "1", "src/old": "2"}, tree{".env": secret, "dist/page": "1", "dist/bundle": "3"})
-	campaigntest.EditFiles(t, directory, tree{"build/__init__.py": ""})
-	f.SaveFiles("other", tree{".gitignore": "build/\n"})
-	f.RunIn(directory, 0, "sync")
-	runShell(t, directory, "rm src/__init__.py src/page; echo PORT=2 >>.env; echo 4 >dist/bundle; echo 5 >src/bundle")
+	directory := f.createWithheldCheckout(".env\n", tree{}, tree{".env": secret})
+	for _, script := range []string{"cp .env copy", "echo PORT=1 >>.env", "echo PORT=2 >>copy"} {
+		runShell(t, directory, script)
+		require.Contains(t, f.RunIn(directory, 1, "save").Stderr, "copy has the name or the content")
+	}
+	runShell(t, directory, "rm copy")
+	f.RunIn(directory, 0, "changes")
+	runShell(t, directory, "echo public >copy")
 	f.RunIn(directory, 0, "save")
-	runShell(t, directory, "echo 6 >dist/log; mv src/old src/new")
+	require.Equal(t, ".gitignore\ncopy\n", f.Run("ls"))
+}
+
+// These are the documented limits: only a path, a name, an inode or exact content identifies a withheld file.
+func TestEditedCopyWithAnotherNameIsAnOrdinaryEdit(t *testing.T) {
+	f := startFixture(t)
+	directory := f.createWithheldCheckout(".env\n", tree{"tracked": "1"}, tree{".env": secret + "HOST=old\n"})
+	runShell(t, directory, "cp .env tracked; sed s/old/new/ .env >settings")
+	require.Equal(t, "added    settings\nmodified tracked\n", f.RunIn(directory, 0, "changes").Stdout)
 	f.RunIn(directory, 0, "save")
-	require.Equal(t, ".gitignore\nsrc/bundle\nsrc/new\n", f.Run("ls"))
+	require.Equal(t, ".gitignore\nsettings\ntracked\n", f.Run("ls"))
+}
+
+func TestDeletedWithheldCopyDoesNotRefuseAnEditedMove(t *testing.T) {
+	f, source := startFixture(t), formatNumberedLines("setting", 30)
+	directory := f.createWithheldCheckout("/build/\n", tree{"src/m.py": source}, tree{"build/m.py": source + "# built\n"})
+	runShell(t, directory, "rm -r build")
+	f.RunIn(directory, 0, "changes")
+	runShell(t, directory, "mv src lib; echo import os >>lib/m.py")
+	f.RunIn(directory, 0, "save")
+	require.Equal(t, ".gitignore\nlib/m.py\n", f.Run("ls"))
 }

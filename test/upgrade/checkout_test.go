@@ -1,7 +1,9 @@
 package upgrade
 
 import (
+	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -46,9 +48,9 @@ func TestReleasedCheckoutKeepsItsEditsConflictAndWithheldFile(t *testing.T) {
 	t.Parallel()
 	c := testcluster.StartFromArchive(t, formatArchivePath("ce48c43-checkout"))
 	checkout := filepath.Join(c.Directory, checkoutName)
-	invoke := func(command string, expectedExitCode int) {
-		result := c.Invoke(testcluster.Invocation{Arguments: []string{command}, Directory: checkout})
-		require.Equal(t, expectedExitCode, result.ExitCode, "%s: %s%s", command, result.Stdout, result.Stderr)
+	invoke := func(line string, expectedExitCode int) {
+		result := c.Invoke(testcluster.Invocation{Arguments: strings.Fields(line), Directory: checkout})
+		require.Equal(t, expectedExitCode, result.ExitCode, "%s: %s%s", line, result.Stdout, result.Stderr)
 	}
 	expected, head := gittest.ReadTree(t, checkout), readHead(t, c)
 	require.Contains(t, expected["conflicted"], "<<<<<<<")
@@ -59,7 +61,11 @@ func TestReleasedCheckoutKeepsItsEditsConflictAndWithheldFile(t *testing.T) {
 
 	gittest.WriteFile(t, checkout, "conflicted", "resolved\n")
 	invoke("sync", 0)
-	invoke("save", 0)
+	invoke("save", 1) // the deletion may be a move to the withheld file
+	gittest.WriteFile(t, checkout, "copy", "KEY=withheld\n")
+	invoke("save --allow-deletions", 1)
+	require.NoError(t, os.Remove(filepath.Join(checkout, "copy")))
+	invoke("save --allow-deletions", 0)
 	expected = map[string]string{
 		".gitignore": "*.o\n", "conflicted": "resolved\n", "saved": "saved by the release\n", "updated": "after the last sync\n",
 		"src/added": "unsaved file\n", "src/edited": "unsaved edit\n", "src/unchanged": "first version of src/unchanged\n",

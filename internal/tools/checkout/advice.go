@@ -41,6 +41,9 @@ func formatSaveArguments(options SaveOptions) string {
 	}
 	addPaths("--include ", options.IncludedPaths)
 	addPaths("--resolved ", options.ResolvedPaths)
+	if options.AllowDeletions {
+		words = append(words, "--allow-deletions")
+	}
 	if options.Agent != "" {
 		words = append(words, "--agent", gitformat.QuoteShellWord(options.Agent))
 	}
@@ -52,17 +55,4 @@ func formatSaveArguments(options SaveOptions) string {
 	}
 	addPaths("", options.Paths)
 	return strings.Join(words, " ")
-}
-
-// formatDeletionAdvice names the command that saves only the sources of moves. It does not scan their targets.
-func formatDeletionAdvice(moves []fileMove, options SaveOptions) string {
-	deletion := SaveOptions{Agent: options.Agent, Message: options.Message}
-	for _, move := range moves[:min(len(moves), maxAdvisedPaths)] {
-		deletion.Paths = append(deletion.Paths, move.source)
-	}
-	advice := fmt.Sprintf("`cutlog save %s` to publish only the deletion", formatSaveArguments(deletion))
-	if len(moves) > len(deletion.Paths) {
-		advice += fmt.Sprintf("; these are %d of %d files, and a path may also be a directory", len(deletion.Paths), len(moves))
-	}
-	return advice
 }

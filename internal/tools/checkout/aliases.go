@@ -33,7 +33,7 @@ func (d *aliasDetector) isAlias(root *os.Root, path string) (bool, error) {
 	}
 	cursor := localfs.NewCursor(root)
 	defer cursor.Close()
-	for ; path != ""; path = getParentPath(path) {
+	for ; path != ""; path = localfs.GetParentPath(path) {
 		if _, isListed := d.listedPaths.Load(path); isListed {
 			continue
 		}
@@ -51,7 +51,7 @@ func (d *aliasDetector) isAlias(root *os.Root, path string) (bool, error) {
 			return false, err
 		}
 		for _, name := range names {
-			d.listedPaths.Store(localfs.JoinPath(getParentPath(path), name), true)
+			d.listedPaths.Store(localfs.JoinPath(localfs.GetParentPath(path), name), true)
 		}
 		if _, isListed := d.listedPaths.Load(path); !isListed {
 			return true, nil

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,8 +34,6 @@ const (
 	actionSkip
 	// actionAwaitRepair leaves a path whose target does not decode.
 	actionAwaitRepair
-	// actionDeferDeletion remembers a local deletion at a position that lacks the file, and is before the latest one.
-	actionDeferDeletion
 )
 
 // update moves one path from its base to its target.
@@ -46,6 +45,8 @@ type update struct {
 	deletedBase fileState
 	// isBeforeLatest means that the checkout has synced or saved a position after the target's.
 	isBeforeLatest bool
+	// carried is set in the two updates that move a local edit along a rename.
+	carried *carriedEdit
 
 	action action
 	// signature is set only if the local file now equals the target.
@@ -55,8 +56,6 @@ type update struct {
 	localHash client.Hash
 	// isLocalEqual means that the local file equaled the target before the sync.
 	isLocalEqual bool
-	// isMergeIrreversible means that a merge back to the base would not yield the local content. It is set only with isBeforeLatest.
-	isMergeIrreversible bool
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
 	// replacement is set if the tree has to change. The signatures are those of its two files.
@@ -66,6 +65,10 @@ type update struct {
 
 // keepsState reports whether the update changes at most the version.
 func (u *update) keepsState() bool { return u.base.fileState == getEntryState(&u.target) }
+
+func compareUpdates(left, right update) int {
+	return strings.Compare(left.target.Path, right.target.Path)
+}
 
 func (u *update) buildRecord() record {
 	return record{getEntryState(&u.target), u.target.Version, u.signature}
@@ -93,7 +96,7 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 			return err
 		}
 	}
-	if r.formerRules, _, err = r.loadLocalRules(); err != nil {
+	if r.withheld, err = loadWithheldSet(r.Checkout); err != nil {
 		return err
 	}
 	// Deletions come first: a file may become a directory, or the reverse.
@@ -164,7 +167,7 @@ func (r *syncRun) classifyUpdates(updates []update) (deletions, writes []*update
 				return err
 			}
 			current.deletedBase = deleted.fileState
-			current.isBeforeLatest = r.target.Position < max(state.LatestPosition, state.Head.Position, current.base.version)
+			current.isBeforeLatest = r.isBeforeLatest() || r.target.Position < current.base.version
 			switch target := getEntryState(&current.target); {
 			case current.keepsState():
 				current.signature = current.base.signature
@@ -312,7 +315,7 @@ func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 	switch {
 	case applied.conflict == ConflictDeletedInStore:
 		err := state.addFileLabel(path, applied.localHash)
-		if !r.formerRules.withheld.isExcluded(path) {
+		if !r.withheld.rules.isExcluded(path, false) {
 			err = errors.Join(err, state.Bucket(newlyIgnoredBucket).Put([]byte(path), []byte(excludableConflict)))
 		}
 		if err != nil {
@@ -327,21 +330,12 @@ func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 		if err := state.resolveConflict(path, applied.target.SHA256); err != nil {
 			return err
 		}
-	case applied.action == actionDeferDeletion:
-		if err := state.deferDeletion(path, applied.base); err != nil {
-			return err
-		}
 	case applied.action == actionWrite:
 		r.result.WrittenCount++
 	case applied.action == actionDelete:
 		r.result.DeletedCount++
 	case applied.action == actionMerge:
 		r.result.MergedPaths = append(r.result.MergedPaths, path)
-	}
-	if applied.target.Mode == client.ModeSubmodule {
-		if err := r.identifySubmodule(state, applied); err != nil {
-			return err
-		}
 	}
 	next := applied.buildRecord()
 	return state.setRecord(path, applied.base.fileState, &next)

@@ -31,8 +31,8 @@ type LocalChange struct {
 	// Conflict is set while a conflict from a sync is unresolved.
 	Conflict ConflictKind
 
-	baseVersion uint64
-	size        int64
+	base record
+	size int64
 	// isNewFile is false for an Added file that was tracked until the store deleted it.
 	isNewFile bool
 }
@@ -42,28 +42,11 @@ type LocalChanges struct {
 	Files   []LocalChange
 	Skipped []Omission
 
-	// newlyIgnoredFiles are the files of newlyIgnoredBucket that are selected and not included.
-	newlyIgnoredFiles []string
-	withheld          *withheldSet
-	// possibleSubmodules are the untracked directories that are empty or nested repositories, sorted.
-	possibleSubmodules []string
-	// untrackedDirectories are the scanned directories that hold no record, in no order.
-	untrackedDirectories []string
-	// repositoryDirectories are the nested repositories and the submodules, which the scan does not enter, in no order.
-	repositoryDirectories []string
-	// ignoredMoves are the deletions whose files a directory rename has put at ignored paths that are not included.
-	ignoredMoves []fileMove
+	rules *ruleFiles
+	// submodules are the directories of the scanned submodules, in no order.
+	submodules []string
 	// replacedFiles are the deletions of tracked files above a selected path, which are not selected themselves.
 	replacedFiles []LocalChange
-}
-
-func (c *LocalChanges) listAddedPaths() (paths []string) {
-	for _, edit := range c.Files {
-		if edit.Kind == Added {
-			paths = append(paths, edit.Path)
-		}
-	}
-	return paths
 }
 
 // ListChanges finds the local edits, without the network. It reads only files whose signature has changed.
@@ -74,14 +57,14 @@ func (c *Checkout) ListChanges(ctx context.Context) (*LocalChanges, error) {
 // scanPaths is ListChanges with the scanner's selectedPaths and includedPaths.
 func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths []string) (*LocalChanges, error) {
 	if target := c.metadata.SyncTarget; target != nil {
-		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync --at %[1]d`, "+
-			"or return with `cutlog sync --at %d`", target.Position, c.GetPosition())
+		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync`, "+
+			"or choose a position, as in `cutlog sync --at %d`", target.Position, c.GetPosition())
 	}
 	// An interrupted command may have changed the rules already.
 	if _, err := c.withholdExposedPaths(); err != nil {
 		return nil, err
 	}
-	if err := c.forgetDeletedConflicts(); err != nil {
+	if err := c.pruneConflicts(); err != nil {
 		return nil, err
 	}
 	newlyIgnoredFiles, err := c.refreshNewlyIgnoredFiles()
@@ -96,9 +79,11 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 		Checkout: c, prefixes: c.GetSettings().Prefixes, selectedPaths: selectedPaths, includedPaths: includedPaths,
 		startTime: startTime, refreshed: map[string]record{},
 	}
+	if scan.withheld, err = loadWithheldSet(c); err != nil {
+		return nil, err
+	}
 	err = c.viewState(func(state *transaction) error {
-		scan.conflicts, scan.ancestorRules = state.readBucket(conflictsBucket), state.readBucket(ancestorRulesBucket)
-		scan.withheld, scan.markerLabels = c.newWithheldSet(state), state.readBucket(markersBucket)
+		scan.conflicts, scan.markerLabels = state.readBucket(conflictsBucket), state.readBucket(markersBucket)
 		for _, path := range state.listDeferredDeletions(selectedPaths) {
 			scan.addSkipped(path, reasonDeferredDeletion)
 		}
@@ -107,21 +92,14 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	if err != nil {
 		return nil, err
 	}
-	scan.changes.withheld = scan.withheld
+	scan.changes.rules = scan.withheld.rules
 	scan.conflictPaths = localfs.AddAncestors(maps.Keys(scan.conflicts))
 	scan.newlyIgnoredPaths = localfs.AddAncestors(slices.Values(newlyIgnoredFiles))
-	scan.changes.newlyIgnoredFiles = slices.DeleteFunc(newlyIgnoredFiles, func(path string) bool {
-		return !scan.isPathSelected(path) || isSelected(path, includedPaths)
-	})
 	if err := scan.scanCheckout(ctx); err != nil {
-		return nil, err
-	}
-	if err := scan.scanIgnoredMoves(); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(scan.changes.Files, func(left, right LocalChange) int { return strings.Compare(left.Path, right.Path) })
 	slices.SortFunc(scan.changes.Skipped, func(left, right Omission) int { return strings.Compare(left.Path, right.Path) })
-	slices.Sort(scan.changes.possibleSubmodules)
 	if len(selectedPaths) == 0 {
 		err = c.acceptMatchingState(&scan.changes)
 	}

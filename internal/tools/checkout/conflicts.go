@@ -85,13 +85,15 @@ func lacksFileIn(directory *os.Root, path string) bool {
 	return localfs.IsAbsent(err) || errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir()
 }
 
-// forgetDeletedConflicts ends each conflict whose file both sides have deleted, so that a later file at its path is new.
-// The label stays, so the conflict resumes if the same content returns.
-func (c *Checkout) forgetDeletedConflicts() error {
+// pruneConflicts ends each conflict whose file both sides have deleted, so that a later file at its path is new.
+// The label stays, so the conflict resumes if the same content returns. It also ends those whose removed directory has returned.
+func (c *Checkout) pruneConflicts() error {
 	var resolvedPaths []string
 	err := c.viewState(func(state *transaction) error {
 		return state.Bucket(conflictsBucket).ForEach(func(path, _ []byte) error {
-			if state.records.Get(path) == nil && state.Bucket(deletionsBucket).Get(path) == nil && c.lacksFile(string(path)) {
+			directory := state.Bucket(removedDirectoriesBucket).Get(path)
+			if state.records.Get(path) == nil && state.Bucket(deletionsBucket).Get(path) == nil && c.lacksFile(string(path)) ||
+				directory != nil && state.hasPathAtOrBelow(recordsBucket, string(directory)) {
 				resolvedPaths = append(resolvedPaths, string(path))
 			}
 			return nil
@@ -169,10 +171,13 @@ func (c *Checkout) forgetSavedMarkers(labels []string) error {
 	})
 }
 
+// listUnreportedConflicts omits a removed directory before the latest position, where it may only be too early for that directory.
 func (c *Checkout) listUnreportedConflicts() (conflicts []Conflict, err error) {
 	err = c.viewState(func(state *transaction) error {
 		return state.Bucket(unreportedBucket).ForEach(func(path, _ []byte) error {
-			conflicts = append(conflicts, Conflict{string(path), ConflictKind(state.Bucket(conflictsBucket).Get(path))})
+			if kind := state.getConflict(string(path)); kind != ConflictDirectoryRemoved || state.Head.Position >= state.LatestPosition {
+				conflicts = append(conflicts, Conflict{string(path), kind})
+			}
 			return nil
 		})
 	})

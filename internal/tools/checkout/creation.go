@@ -42,7 +42,7 @@ func (r *syncRun) removeAndCreateFile(cursor *localfs.Cursor, u *update) error {
 	if err := localfs.CreateFile(directory, name, client.ModeSubmodule, nil); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if !r.isDirectory(u.target.Path) {
+	if !localfs.IsDirectory(r.root, u.target.Path) {
 		u.blockReason = reasonConcurrentEdit
 	}
 	return nil
@@ -55,7 +55,7 @@ func (r *syncRun) createFile(directory *os.Root, name string, u *update) error {
 		err = r.moveStagedFile(directory, name, u)
 	}
 	switch {
-	case errors.Is(err, fs.ErrExist) && r.isDirectory(u.target.Path):
+	case errors.Is(err, fs.ErrExist) && localfs.IsDirectory(r.root, u.target.Path):
 		u.blockReason = reasonLocalFiles
 	case errors.Is(err, fs.ErrExist):
 		u.blockReason = reasonConcurrentEdit
@@ -63,7 +63,7 @@ func (r *syncRun) createFile(directory *os.Root, name string, u *update) error {
 		u.blockReason = reasonStagedFileMissing
 	case err != nil:
 		return err
-	case r.GetPosition() == 0:
+	case r.GetPosition() == 0 && u.carried == nil:
 		// Only the first sync takes signatures, because the next scan would otherwise read the whole tree.
 		if info, err := directory.Lstat(name); err == nil {
 			u.signature = computeSignature(info).discardUnlessRenamedFrom(u.stagedSignature)

@@ -130,7 +130,7 @@ func (c *Checkout) loadMetadata() error {
 			return c.newDamageError("its metadata is invalid")
 		}
 		// A checksum beside an older version means that the version is damaged.
-		if c.metadata.FormatVersion == stateFormatVersion || bucket.Get(checksumKey) != nil {
+		if c.metadata.FormatVersion >= 3 || bucket.Get(checksumKey) != nil {
 			if err := c.verifyState(tx); err != nil {
 				return err
 			}
@@ -140,8 +140,11 @@ func (c *Checkout) loadMetadata() error {
 	if err == nil && c.metadata.FormatVersion == 1 {
 		err = c.migrateFromVersion1()
 	}
-	if err == nil && c.metadata.FormatVersion < stateFormatVersion {
+	if err == nil && c.metadata.FormatVersion < 3 {
 		err = c.updateState(c.migrateFromVersion2)
+	}
+	if err == nil && c.metadata.FormatVersion == 3 {
+		err = c.updateState(migrateFromVersion3)
 	}
 	return err
 }

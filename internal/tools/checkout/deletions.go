@@ -11,12 +11,12 @@ import (
 
 const reasonDeferredDeletion = "its unsaved deletion applies after a sync to a position that has the file; `cutlog restore` discards it"
 
-// deferDeletion keeps an unsaved deletion while the checkout is at a position before the latest one, where the path has no base.
-func (t *transaction) deferDeletion(path string, deleted record) error {
-	if kind := ConflictKind(t.Bucket(conflictsBucket).Get([]byte(path))); kind != "" && kind != ConflictMarkers {
+// deferDeletion keeps the unsaved deletion of path until a sync brings a file to newPath, which differs after a rename.
+func (t *transaction) deferDeletion(path, newPath string, deleted record) error {
+	if kind := t.getConflict(path); kind != "" && kind != ConflictMarkers {
 		deleted.sha256 = client.Hash{} // equal to no target, so that the conflict returns with the file
 	}
-	return t.Bucket(deletionsBucket).Put([]byte(path), codec.Append(nil, &deleted))
+	return t.Bucket(deletionsBucket).Put([]byte(newPath), codec.Append(nil, &deleted))
 }
 
 // pruneDeferredDeletions forgets the deletions that the store has made too, up to the position of Head.

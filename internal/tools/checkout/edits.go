@@ -84,7 +84,7 @@ func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omi
 	if err != nil {
 		return nil, err
 	}
-	_, rules, err := c.loadLocalRules()
+	withheld, err := loadWithheldSet(c)
 	if err != nil {
 		return nil, err
 	}
@@ -104,12 +104,12 @@ func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omi
 			path := edit.Base.Path
 			base, recordErr := state.getRecord(path)
 			local, localErr := inspectPath(cursor, path, &base)
-			isOmitted, rulesErr := rules.isOmitted(path)
+			isOmitted, rulesErr := withheld.isOmitted(withheld.rules.current, path)
 			if err := errors.Join(recordErr, localErr, rulesErr); err != nil {
 				return err
 			}
 			isBlocked := hasOtherPath[path]
-			for parent := getParentPath(path); parent != ""; parent = getParentPath(parent) {
+			for parent := localfs.GetParentPath(path); parent != ""; parent = localfs.GetParentPath(parent) {
 				isBlocked = isBlocked || otherPaths[parent]
 			}
 			switch {

@@ -34,7 +34,7 @@ func (r *syncRun) exchangeInSteps(path, stagedPath string) error {
 		return err
 	}
 	// A directory could not be renamed over stagedPath.
-	if r.isDirectory(getRemovalPath(path)) {
+	if localfs.IsDirectory(r.root, getRemovalPath(path)) {
 		return r.restoreRemovedFile(path)
 	}
 	err := r.root.Link(stagedPath, path)
@@ -57,11 +57,6 @@ func (r *syncRun) recoverExchange(path, stagedPath string) error {
 		return r.root.Rename(getRemovalPath(path), stagedPath)
 	}
 	return r.restoreRemovedFile(path)
-}
-
-func (r *syncRun) isDirectory(path string) bool {
-	info, err := r.root.Lstat(path)
-	return err == nil && info.IsDir()
 }
 
 func (r *syncRun) isSameFile(leftPath, rightPath string) bool {

@@ -26,7 +26,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 	if _, err := c.withholdExposedPaths(); err != nil { // after an interrupted sync
 		return nil, err
 	}
-	_, rules, err := c.loadLocalRules()
+	withheld, err := loadWithheldSet(c)
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +38,13 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			}
 			if !isRepositoryName(entry.Name()) {
 				path := trimDirectory(localPath, location.Root)
-				if entry.IsDir() && state.hasPathAtOrBelow(recordsBucket, path) || state.records.Get([]byte(path)) != nil {
+				if entry.IsDir() && state.hasPathAtOrBelow(recordsBucket, path) || state.isTracked(path) {
 					return nil
 				}
-				if isExcluded, err := rules.isIgnoredOrWithheld(path, entry.IsDir()); err != nil {
+				if isExcluded, err := withheld.isIgnoredOrWithheld(withheld.rules.current, path, entry.IsDir()); err != nil {
 					return err
 				} else if !isExcluded {
-					reason, err := rules.withheld.findOmissionReason(path)
+					reason, err := withheld.findOmissionReason(path)
 					if reason != "" {
 						possibleCopies = append(possibleCopies, Omission{path, reason})
 					}
@@ -58,7 +58,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			return nil
 		})
 	})
-	return excludedPaths, errors.Join(err, rules.withheld.checkPossibleCopies(possibleCopies, SaveOptions{}))
+	return excludedPaths, errors.Join(err, checkPossibleCopies(possibleCopies, SaveOptions{}))
 }
 
 // ListTrackedFiles maps the paths below directory that its checkout tracks, relative to directory, to their entries.

@@ -32,7 +32,7 @@ func computeBucketChecksum(tx *bbolt.Tx, name []byte) (sum uint64) {
 func computeStateChecksum(tx *bbolt.Tx) []byte {
 	sum := computeEntryChecksum(metadataBucket, metadataKey, tx.Bucket(metadataBucket).Get(metadataKey))
 	for _, name := range allBuckets {
-		if !bytes.Equal(name, metadataBucket) && !bytes.Equal(name, recordsBucket) {
+		if tx.Bucket(name) != nil && !bytes.Equal(name, metadataBucket) && !bytes.Equal(name, recordsBucket) {
 			sum += computeBucketChecksum(tx, name)
 		}
 	}
@@ -41,7 +41,7 @@ func computeStateChecksum(tx *bbolt.Tx) []byte {
 
 func (c *Checkout) verifyState(tx *bbolt.Tx) error {
 	for _, name := range allBuckets {
-		if tx.Bucket(name) == nil {
+		if tx.Bucket(name) == nil && (c.metadata.FormatVersion > 3 || !bytes.Equal(name, removedDirectoriesBucket)) {
 			return c.newDamageError(fmt.Sprintf("bucket %s is missing", name))
 		}
 	}

@@ -51,7 +51,7 @@ func (c *Checkout) migrateFromVersion2(state *transaction) error {
 			return err
 		}
 	}
-	return errors.Join(c.migrateWithheldPaths(state), c.rebuildInstallLog(state))
+	return errors.Join(migrateWithheldPaths(state), c.rebuildInstallLog(state))
 }
 
 // rebuildInstallLog logs each intent whose replaced file is in displacedDirectory, which is the last step of a replacement.
@@ -75,24 +75,54 @@ func (c *Checkout) rebuildInstallLog(state *transaction) error {
 	return err
 }
 
-func (c *Checkout) migrateWithheldPaths(state *transaction) error {
-	withheld, entries := c.newWithheldSet(state), map[string]withheldEntry{}
-	for path := range withheld.entries {
-		entry, err := withheld.describePath(path)
-		if err != nil {
-			return err
-		} else if entry.isAbsent {
-			entry = withheldEntry{isTypeUnknown: true} // it may have moved, so the next scan looks for its name
-		}
-		entries[path] = entry
+// migrateWithheldPaths gives the paths of format version 2 entries, whose properties the next scan reads.
+func migrateWithheldPaths(state *transaction) error {
+	entries := map[string]withheldEntry{}
+	for path := range state.readBucket(withheldBucket) {
+		entries[path] = withheldEntry{matchesName: true}
 	}
 	return state.putWithheldEntries(entries)
+}
+
+// migrateFromVersion3 drops the line samples of the withheld files. Their signatures go too, so that the next scan reads their inodes.
+func migrateFromVersion3(state *transaction) error {
+	state.FormatVersion = stateFormatVersion
+	entries := map[string]withheldEntry{}
+	for path, encoded := range state.readBucket(withheldBucket) {
+		var entry version3Entry
+		if err := codec.Decode([]byte(encoded), &entry); err != nil {
+			return err
+		}
+		entries[path] = withheldEntry(entry)
+	}
+	return state.putWithheldEntries(entries)
+}
+
+type version3Entry withheldEntry
+
+// Code implements codec.Value, only for decoding.
+func (e *version3Entry) Code(c *codec.Coder) {
+	var lineSample []uint64
+	var unusedFlag, isNameIgnored bool
+	e.identity.Code(c)
+	e.parentIdentity.Code(c)
+	codec.Slice(c, &e.files, func(c *codec.Coder, file *withheldFile) {
+		c.String(&file.suffix)
+		file.record.Code(c)
+		codec.Slice(c, &lineSample, (*codec.Coder).Fixed64)
+		c.Bool(&unusedFlag)
+		file.signature = signature{}
+	})
+	for _, flag := range []*bool{&unusedFlag, &isNameIgnored, &e.isCopy, &e.isDirectory, &unusedFlag} {
+		c.Bool(flag)
+	}
+	e.matchesName = !e.isCopy && (isNameIgnored || !e.isDirectory)
 }
 
 // migrateConflict takes the marker labels from the base's version too, because the file may have moved.
 func (c *Checkout) migrateConflict(state *transaction, path string, kind ConflictKind) error {
 	base, err := state.getRecord(path)
-	content, _ := c.readRuleFile(path, "") // an unreadable file keeps its conflict by its path
+	content, _ := readLocalFile(c.root, path, "") // an unreadable file keeps its conflict by its path
 	labels := findMarkerLabels(content)
 	if kind == ConflictMarkers {
 		labels = append(labels, formatMarkerLabel(base.version))

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"maps"
 	"slices"
+
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // An unsaved new file that an arriving rule ignores may be build output or half of an edit. So it is left out, but not silently.
@@ -15,10 +18,10 @@ const reasonNewlyIgnored = "it was an unsaved edit until a sync or a restore bro
 const excludableConflict = "conflict"
 
 // describeNewlyIgnoredFiles names the topmost ignored path of each of paths, which are sorted.
-func describeNewlyIgnoredFiles(paths []string, rules *localRules) (omissions []Omission) {
+func describeNewlyIgnoredFiles(paths []string, rules *pathrules.Rules) (omissions []Omission) {
 	for _, path := range paths {
-		for parent := getParentPath(path); parent != ""; parent = getParentPath(parent) {
-			if isIgnored, _ := rules.isIgnored(parent, true); isIgnored { // the search has loaded these rules without an error
+		for parent := localfs.GetParentPath(path); parent != ""; parent = localfs.GetParentPath(parent) {
+			if isIgnored, _ := rules.IsIgnored(parent, true); isIgnored { // the search has loaded these rules without an error
 				path = parent
 			}
 		}
@@ -34,17 +37,17 @@ func (c *Checkout) refreshNewlyIgnoredFiles() (remaining []string, err error) {
 	if err != nil || len(listed) == 0 {
 		return nil, err
 	}
-	_, rules, rulesErr := c.loadLocalRules()
-	excludeRules, excludesErr := c.loadExcludeRules()
-	if err := errors.Join(rulesErr, excludesErr); err != nil {
+	rules, err := loadRuleFiles(c)
+	if err != nil {
 		return nil, err
 	}
 	err = c.updateState(func(state *transaction) error {
 		for _, path := range slices.Sorted(maps.Keys(listed)) {
-			isIgnored, err := rules.isIgnored(path, false)
-			isExcluded, _ := excludeRules.isIgnored(path, false) // it reads no file
-			isKnown := state.hasPathAtOrBelow(recordsBucket, path) || state.hasPathAtOrBelow(conflictsBucket, path)
-			hasConflict := ConflictKind(state.Bucket(conflictsBucket).Get([]byte(path))) == ConflictDeletedInStore
+			isIgnored, err := rules.current.IsIgnored(path, false)
+			isExcluded, conflict := rules.isExcluded(path, false), state.getConflict(path)
+			isKnown := state.hasPathAtOrBelow(recordsBucket, path) ||
+				state.hasPathAtOrBelow(conflictsBucket, path) && conflict != ConflictDirectoryRemoved
+			hasConflict := conflict == ConflictDeletedInStore
 			switch {
 			case hasConflict && isIgnored && isExcluded:
 				err = errors.Join(err, state.setConflict(path, ""), state.Bucket(newlyIgnoredBucket).Delete([]byte(path)))

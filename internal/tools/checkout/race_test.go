@@ -193,7 +193,7 @@ func TestDirectoryThatReplacesAFileDuringASyncStays(t *testing.T) {
 			require.NoError(t, applyUpdate(f))
 			require.Equal(t, reasonConcurrentEdit, f.update.blockReason)
 			require.NoError(t, f.recoverStagedFiles())
-			require.True(t, f.isDirectory(racedPath+"/own"))
+			require.True(t, localfs.IsDirectory(f.root, racedPath+"/own"))
 		})
 	}
 }

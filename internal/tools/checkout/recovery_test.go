@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // requireRecovered runs the recovery, and compares the base version and the conflict of path.
@@ -86,7 +87,7 @@ func TestRecoveryPrunesTheDirectoryOfAFileThatWasBecomingADirectory(t *testing.T
 	require.NoError(t, errors.Join(f.deleteFile(f.cursor, deletion), f.installStagedFiles(t.Context(), []*update{deletion})))
 	require.NoError(t, errors.Join(f.writeFile(t.Context(), f.cursor, creation, []byte("new")), f.commitIntents([]*update{creation})))
 	f.requireRecovered(racedPath, 0, "")
-	require.False(t, f.hasPath(getParentPath(racedPath)))
+	require.False(t, f.hasPath(localfs.GetParentPath(racedPath)))
 }
 
 // After an interruption, a later batch deletes the submodule. It would take an absent directory for the user's deletion.
@@ -99,7 +100,7 @@ func TestNewFileWaitsForTheDeletionOfASubmoduleBelowIt(t *testing.T) {
 	creation.target.Path = "parent"
 	require.NoError(t, f.writeFile(t.Context(), f.cursor, creation, []byte("new")))
 	require.NoError(t, f.installStagedFiles(t.Context(), []*update{creation}))
-	require.True(t, f.isDirectory("parent/module"))
+	require.True(t, localfs.IsDirectory(f.root, "parent/module"))
 	require.Equal(t, reasonLocalFiles, creation.blockReason)
 
 	// A deletion in the same batch suffices, even if it could not remove the directory.

@@ -17,7 +17,7 @@ func getRemovalPath(path string) string {
 	return fmt.Sprintf("%s/%x", removalDirectory, sha256.Sum256([]byte(path)))
 }
 
-// removeUneditedFile deletes the file of u if it equals its base, and otherwise sets u.blockReason.
+// removeUneditedFile deletes the file of u if it is still what the sync read, and otherwise sets u.blockReason.
 func (r *syncRun) removeUneditedFile(u *update) error {
 	removalPath := getRemovalPath(u.target.Path)
 	if err := r.root.Rename(u.target.Path, removalPath); localfs.IsAbsent(err) {
@@ -26,10 +26,10 @@ func (r *syncRun) removeUneditedFile(u *update) error {
 		return err
 	}
 	var err error
-	if _, u.blockReason, err = r.inspectDisplacedFile(removalPath, u.base.fileState); err != nil || u.blockReason != "" {
+	if _, u.blockReason, err = r.inspectDisplacedFile(removalPath, u.replacement.replaced); err != nil || u.blockReason != "" {
 		return errors.Join(err, r.restoreRemovedFile(u.target.Path))
 	}
-	return r.retireFile(u.target.Path, removalPath, u.base.fileState)
+	return r.retireFile(u.target.Path, removalPath, u.replacement.replaced)
 }
 
 // restoreRemovedFile links instead of renaming, so that it never replaces a newer file at path.
@@ -39,11 +39,11 @@ func (r *syncRun) restoreRemovedFile(path string) error {
 		return r.root.Remove(removalPath)
 	}
 	// A directory cannot be linked, and its rename replaces no file.
-	if r.isDirectory(removalPath) && r.root.Rename(removalPath, path) == nil {
+	if localfs.IsDirectory(r.root, removalPath) && r.root.Rename(removalPath, path) == nil {
 		return nil
 	}
-	var base record
-	if err := r.viewState(func(state *transaction) (err error) { base, err = state.getRecord(path); return err }); err != nil {
+	base, err := r.loadRecord(path)
+	if err != nil {
 		return err
 	}
 	// A file that equals its base holds no edit to preserve.

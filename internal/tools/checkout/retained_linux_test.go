@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func (f *raceFixture) sweepWithoutProcesses() (err error) {
@@ -64,11 +62,12 @@ func TestUneditedRetainedFileIsDeletedAfterTheRetentionPeriod(t *testing.T) {
 	}
 }
 
-func TestKnownIssueWriteOfAnotherMachineAfterADayIsLost(t *testing.T) {
+func TestWriteOfAnotherMachineAfterTheRetentionIsNotPreserved(t *testing.T) {
 	f := newRaceFixture(t)
 	// A second link keeps the inode without a descriptor on this machine.
 	require.NoError(t, errors.Join(f.root.Link(racedPath, "remote"), f.sweepWithRemoteWriter().Close()))
 	f.sweepAfter(2 * uneditedRetention)
 	require.NoError(t, errors.Join(f.root.WriteFile("remote", []byte("late"), 0o666), f.SweepDisplacedFiles()))
-	knownissue.ExpectFailure(t, len(f.listWarnings()) == 1, "the write is preserved", "no preserved file")
+	require.Empty(t, f.listWarnings())
+	f.requireContents("new")
 }

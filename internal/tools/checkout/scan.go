@@ -16,11 +16,11 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// excludeFile holds patterns for this checkout alone, like git's info/exclude.
-const excludeFile = localfs.StateDirectory + "/exclude"
+const reasonOutsidePrefixes = "it is outside the checkout's prefixes"
 
 // scanner compares the directory with the records, one goroutine for each subdirectory up to a limit.
 type scanner struct {
@@ -31,8 +31,8 @@ type scanner struct {
 	selectedPaths []string
 	// includedPaths are files and directories that are scanned even if they are withheld.
 	includedPaths []string
-	// conflicts, ancestorRules and markerLabels are their buckets.
-	conflicts, ancestorRules, markerLabels map[string]string
+	// conflicts and markerLabels are their buckets.
+	conflicts, markerLabels map[string]string
 	// conflictPaths and newlyIgnoredPaths include the directories above their files.
 	conflictPaths, newlyIgnoredPaths map[string]bool
 	withheld                         *withheldSet
@@ -44,18 +44,6 @@ type scanner struct {
 	refreshed map[string]record
 }
 
-// scanScope is a directory with the ignore rules that apply inside it.
-type scanScope struct {
-	path  string
-	rules *gitignore.Rules
-	// isIgnored directories are scanned only for their tracked files.
-	isIgnored bool
-}
-
-func (s *scanScope) isChildIgnored(path string, isDirectory bool) bool {
-	return s.isIgnored || s.rules.IsIgnored(path, isDirectory)
-}
-
 // trackedChildren are the records directly inside a directory, and its subdirectories that hold records.
 type trackedChildren struct {
 	files       map[string]record
@@ -63,21 +51,17 @@ type trackedChildren struct {
 }
 
 func (s *scanner) scanCheckout(ctx context.Context) error {
-	excludes, err := s.readExcludeFile()
-	if err != nil {
-		return err
-	}
 	s.group, ctx = errgroup.WithContext(ctx)
 	s.group.SetLimit(workerCount)
-	s.group.Go(func() error { return s.scanTree(ctx, scanScope{rules: (*gitignore.Rules)(nil).Extend("", excludes)}) })
+	s.group.Go(func() error { return s.scanTree(ctx, pathrules.Scope{}.AddPatterns(s.withheld.rules.excludes)) })
 	return s.group.Wait()
 }
 
 // scanTree passes subdirectories to idle workers. It does not recurse, so its descriptors do not grow with the depth.
-func (s *scanner) scanTree(ctx context.Context, root scanScope) error {
+func (s *scanner) scanTree(ctx context.Context, root pathrules.Scope) error {
 	cursor := localfs.NewCursor(s.root)
 	defer cursor.Close()
-	for pending := []scanScope{root}; len(pending) > 0; {
+	for pending := []pathrules.Scope{root}; len(pending) > 0; {
 		subdirectories, err := s.scanDirectory(ctx, cursor, pending[len(pending)-1])
 		if err != nil {
 			return err
@@ -111,55 +95,44 @@ func (c *Checkout) listTrackedChildren(directory string) (trackedChildren, error
 }
 
 // scanDirectory returns the subdirectories that have to be scanned.
-func (s *scanner) scanDirectory(ctx context.Context, cursor *localfs.Cursor, scope scanScope) (subdirectories []scanScope, _ error) {
-	tracked, err := s.listTrackedChildren(scope.path)
+func (s *scanner) scanDirectory(
+	ctx context.Context, cursor *localfs.Cursor, scope pathrules.Scope,
+) (subdirectories []pathrules.Scope, _ error) {
+	tracked, err := s.listTrackedChildren(scope.Path)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return nil, err
 	}
-	directory, err := cursor.OpenDirectory(scope.path)
+	directory, err := cursor.OpenDirectory(scope.Path)
 	if err != nil {
-		return nil, fmt.Errorf("open %q: %w", scope.path, err)
+		return nil, fmt.Errorf("open %q: %w", scope.Path, err)
 	}
 	names, err := localfs.ListNames(directory)
 	if err != nil {
-		return nil, fmt.Errorf("list %q: %w", scope.path, err)
+		return nil, fmt.Errorf("list %q: %w", scope.Path, err)
 	}
-	isRepository := slices.ContainsFunc(names, isRepositoryName)
-	isUntracked := scope.path != "" && len(tracked.files)+len(tracked.directories) == 0
-	if isUntracked {
-		s.mutex.Lock()
-		s.changes.untrackedDirectories = append(s.changes.untrackedDirectories, scope.path)
-		s.mutex.Unlock()
-	}
-	if isUntracked && (isRepository || len(names) == 0) {
-		if isRepository {
-			s.addSkipped(scope.path, "it is a nested git repository or checkout")
-			s.addRepositoryDirectory(scope.path)
-		}
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.changes.possibleSubmodules = append(s.changes.possibleSubmodules, scope.path)
+	if scope.Path != "" && len(tracked.files)+len(tracked.directories) == 0 && slices.ContainsFunc(names, isRepositoryName) {
+		s.addSkipped(scope.Path, "it is a nested git repository or checkout")
 		return nil, nil
 	}
 	if err := s.loadIgnoreFile(directory, &scope); err != nil {
 		return nil, err
 	}
 	for _, name := range names {
-		path := localfs.JoinPath(scope.path, name)
+		path := localfs.JoinPath(scope.Path, name)
 		if isRepositoryName(name) || len(s.selectedPaths) > 0 && !overlapsSelection(path, s.selectedPaths) {
 			continue
 		}
 		if shouldEnter, err := s.scanChild(directory, name, &scope, tracked); err != nil {
 			return nil, fmt.Errorf("read %q: %w", path, err)
 		} else if shouldEnter {
-			subdirectories = append(subdirectories, scanScope{path, scope.rules, scope.isChildIgnored(path, true)})
+			subdirectories = append(subdirectories, scope.EnterDirectory(path))
 		}
 	}
 	for name, base := range tracked.files {
-		s.addChange(LocalChange{Path: localfs.JoinPath(scope.path, name), Kind: Deleted, baseVersion: base.version}, nil)
+		s.addChange(LocalChange{Path: localfs.JoinPath(scope.Path, name), Kind: Deleted, base: base}, nil)
 	}
 	for name := range tracked.directories {
-		if err := s.addDeletedDirectory(localfs.JoinPath(scope.path, name)); err != nil {
+		if err := s.addDeletedDirectory(localfs.JoinPath(scope.Path, name)); err != nil {
 			return nil, err
 		}
 	}
@@ -171,22 +144,22 @@ var repositoryNames = []string{".git", localfs.StateDirectory}
 
 func isRepositoryName(name string) bool { return slices.Contains(repositoryNames, name) }
 
-func (s *scanner) loadIgnoreFile(directory *os.Root, scope *scanScope) error {
-	path := localfs.JoinPath(scope.path, gitignore.FileName)
+func (s *scanner) loadIgnoreFile(directory *os.Root, scope *pathrules.Scope) error {
+	path := localfs.JoinPath(scope.Path, gitignore.FileName)
 	content, err := localfs.ReadRegularFile(directory, gitignore.FileName)
 	if err != nil {
 		return fmt.Errorf("read %q: %w", path, err)
 	}
 	if content == nil {
-		content = []byte(s.ancestorRules[path])
+		content = []byte(s.withheld.rules.ancestorFiles[path])
 	}
-	scope.rules = scope.rules.Extend(scope.path, content)
+	*scope = scope.AddPatterns(content)
 	return nil
 }
 
 // scanChild removes from tracked what it finds to exist.
-func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, tracked trackedChildren) (shouldEnter bool, _ error) {
-	path := localfs.JoinPath(scope.path, name)
+func (s *scanner) scanChild(directory *os.Root, name string, scope *pathrules.Scope, tracked trackedChildren) (shouldEnter bool, _ error) {
+	path := localfs.JoinPath(scope.Path, name)
 	info, err := directory.Lstat(name)
 	if localfs.IsAbsent(err) || err == nil && !info.IsDir() && localfs.GetMode(info) == 0 {
 		return false, nil
@@ -197,14 +170,14 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, t
 		delete(tracked.files, name)
 		return false, s.compareFile(directory, path, info, &base)
 	}
-	isIgnored := scope.isChildIgnored(path, info.IsDir())
+	isIgnored := scope.IsChildIgnored(path, info.IsDir())
 	switch {
 	case info.IsDir() && (tracked.directories[name] || s.conflictPaths[path]):
 		delete(tracked.directories, name)
 		return true, nil
 	case s.isDeletedInStore(path):
 		s.addNewFile(directory, path, info)
-	case isIgnored && !s.newlyIgnoredPaths[path]:
+	case isIgnored && !s.newlyIgnoredPaths[path] && !s.isIncludedByName(path, info.IsDir()):
 	case isReservedPath(name) || change.ValidatePath(name) != nil:
 		s.addSkipped(path, "its name is reserved")
 	case !s.isInsidePrefixes(path, info.IsDir()):
@@ -215,6 +188,13 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *scanScope, t
 		return s.scanUntrackedChild(directory, path, info)
 	}
 	return false, nil
+}
+
+// isIncludedByName reports whether includedPaths name the file at path itself, or something below the directory.
+func (s *scanner) isIncludedByName(path string, isDirectory bool) bool {
+	return slices.ContainsFunc(s.includedPaths, func(included string) bool {
+		return isDirectory && change.HasPrefix(included, path) || !isDirectory && included == path
+	})
 }
 
 func (s *scanner) scanUntrackedChild(directory *os.Root, path string, info fs.FileInfo) (shouldEnter bool, _ error) {
@@ -249,8 +229,9 @@ func (s *scanner) isInsidePrefixes(path string, isDirectory bool) bool {
 // compareFile compares the tracked file at path, which is the child of directory with the metadata info, with its base.
 func (s *scanner) compareFile(directory *os.Root, path string, info fs.FileInfo, base *record) error {
 	if info.IsDir() {
-		s.addRepositoryDirectory(path)
-		s.refreshSignature(path, base, readSubmoduleSignature(directory, info.Name()))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.changes.submodules = append(s.changes.submodules, path)
 		return nil
 	}
 	current := computeSignature(info)
@@ -269,7 +250,7 @@ func (s *scanner) compareFile(directory *os.Root, path string, info fs.FileInfo,
 	case local.isAbsent():
 		return errChangedDuringRead
 	case local.fileState != base.fileState:
-		s.addChange(LocalChange{Path: path, Kind: Modified, Mode: local.mode, baseVersion: base.version, size: local.info.Size()}, local.content)
+		s.addChange(LocalChange{Path: path, Kind: Modified, Mode: local.mode, base: *base, size: local.info.Size()}, local.content)
 	default:
 		s.refreshSignature(path, base, current)
 	}
@@ -296,7 +277,7 @@ func (s *scanner) addDeletedDirectory(directory string) error {
 			if err != nil {
 				return err
 			}
-			s.addChange(LocalChange{Path: string(key), Kind: Deleted, baseVersion: base.version}, nil)
+			s.addChange(LocalChange{Path: string(key), Kind: Deleted, base: base}, nil)
 		}
 		return nil
 	})
@@ -321,12 +302,6 @@ func (s *scanner) addChange(edit LocalChange, content []byte) {
 	} else {
 		s.changes.replacedFiles = append(s.changes.replacedFiles, edit)
 	}
-}
-
-func (s *scanner) addRepositoryDirectory(path string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.changes.repositoryDirectories = append(s.changes.repositoryDirectories, path)
 }
 
 func (s *scanner) addSkipped(path, reason string) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -15,7 +16,7 @@ func (c *Checkout) listAncestorFiles(names ...string) []string {
 	paths := map[string]bool{}
 	for _, prefix := range c.GetSettings().Prefixes {
 		for prefix != "" {
-			prefix = getParentPath(prefix)
+			prefix = localfs.GetParentPath(prefix)
 			for _, name := range names {
 				paths[localfs.JoinPath(prefix, name)] = true
 			}
@@ -34,7 +35,7 @@ func (r *syncRun) loadMissingAncestorAttributes(ctx context.Context) error {
 	if err != nil || len(paths) == 0 || r.GetPosition() == 0 {
 		return err
 	}
-	contents, err := readStoredRuleFiles(ctx, r.store, r.GetPosition(), paths)
+	contents, err := pathrules.ReadStoredFiles(ctx, r.store, r.GetPosition(), paths)
 	if err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (r *syncRun) reportBlockedAncestors(ctx context.Context) error {
 	delete(directories, ".")
 	entries, err := r.store.NewSnapshot(r.target.Position).StatFiles(ctx, slices.Sorted(maps.Keys(directories)))
 	if err == nil {
-		r.formerRules, _, err = r.loadLocalRules()
+		r.withheld, err = loadWithheldSet(r.Checkout)
 	}
 	if err != nil {
 		return err
@@ -66,13 +67,44 @@ func (r *syncRun) reportBlockedAncestors(ctx context.Context) error {
 			if getEntryState(&entry).isAbsent() || !isAtOrBelow(prefix, entry.Path) {
 				continue
 			}
-			if isBlocked, err := r.hasUnsavedFile(prefix); err != nil {
+			if unsavedPaths, err := r.listUnsavedFiles(prefix); err != nil {
 				return err
-			} else if isBlocked {
+			} else if len(unsavedPaths) > 0 {
 				r.result.Blocked = append(r.result.Blocked, Omission{entry.Path, reasonLocalFiles})
 				break
 			}
 		}
 	}
 	return nil
+}
+
+// updateAncestorRules stores the rule files that apply to a sparse checkout but are not part of it.
+// One that does not decode keeps its former rules, so that the sync can end.
+func (r *syncRun) updateAncestorRules(ctx context.Context) error {
+	paths := r.listAncestorFiles(pathrules.FileNames...)
+	if len(paths) == 0 {
+		return nil
+	}
+	previous, err := r.loadBucket(ancestorRulesBucket)
+	if err != nil {
+		return err
+	}
+	next, err := pathrules.ReadStoredFiles(ctx, r.store, r.target.Position, paths)
+	maps.DeleteFunc(next, func(path, content string) bool { return content == previous[path] })
+	if err != nil || len(next) == 0 {
+		return err
+	}
+	return r.updateState(func(state *transaction) error {
+		state.SyncTarget = &r.target
+		for path, content := range next {
+			former, err := readLocalFile(r.root, path, previous[path])
+			if err == nil && !r.wasEmpty {
+				err = state.addFormerRules(path, former)
+			}
+			if err := errors.Join(err, state.Bucket(ancestorRulesBucket).Put([]byte(path), []byte(content))); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }

@@ -83,7 +83,7 @@ func (r *syncRun) stageFile(u *update, local *localFile, mode client.Mode, conte
 		return nil
 	}
 	// The kernel serializes the creations in one directory.
-	stagedPath := fmt.Sprintf("%s/%d/%s", stagingDirectory, xxhash.Sum64String(getParentPath(u.target.Path))%workerCount, rand.Text())
+	stagedPath := fmt.Sprintf("%s/%d/%s", stagingDirectory, xxhash.Sum64String(localfs.GetParentPath(u.target.Path))%workerCount, rand.Text())
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
 	directory, name, err := cursor.CreateParent(stagedPath)

@@ -12,9 +12,10 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pendingsave"
 )
 
-const stateFormatVersion = 3
+const stateFormatVersion = 4
 
 // undecodableBase, as a value in unalignedBucket, says that the path's base version does not decode.
 const undecodableBase = "undecodable"
@@ -28,6 +29,8 @@ var (
 	// metadata.Head: those saved since, and those that a sync could not write.
 	unalignedBucket = []byte("unaligned")
 	conflictsBucket = []byte("conflicts")
+	// removedDirectoriesBucket holds the directory of each ConflictDirectoryRemoved.
+	removedDirectoriesBucket = []byte("removed_directories")
 	// unreportedBucket holds the paths of the conflicts that no sync has printed.
 	unreportedBucket = []byte("unreported")
 	// deletionsBucket holds the former record of each locally deleted file that is absent at metadata.Head. See pruneDeferredDeletions.
@@ -51,6 +54,7 @@ var (
 	allBuckets = [][]byte{
 		metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket,
 		ancestorRulesBucket, formerRulesBucket, withheldBucket, unreportedBucket, deletionsBucket, newlyIgnoredBucket, markersBucket,
+		removedDirectoriesBucket,
 	}
 	metadataKey = []byte("metadata")
 )
@@ -76,8 +80,8 @@ type metadata struct {
 	// RecordsChecksum is the sum of the checksums of the entries of recordsBucket.
 	RecordsChecksum uint64 `json:"records_checksum"`
 	// RecordsDigest is the tree digest of recordsBucket.
-	RecordsDigest client.Hash  `json:"records_digest"`
-	PendingSave   *pendingSave `json:"pending_save,omitempty"`
+	RecordsDigest client.Hash         `json:"records_digest"`
+	PendingSave   *pendingsave.Record `json:"pending_save,omitempty"`
 }
 
 // fileState is a file's mode and content hash. The zero fileState is an absent file.
@@ -108,7 +112,7 @@ func (s fileState) computeDigestTerm(path string) client.Hash {
 }
 
 // record is a file's base: the stored version that the local file derives from.
-// A local file that has the signature equals its base. For a submodule, see readSubmoduleSignature.
+// A local file that has the signature equals its base.
 type record struct {
 	fileState
 	version   uint64
@@ -185,6 +189,8 @@ func (t *transaction) getRecord(path string) (record, error) {
 	return decodeRecord(t.records.Get([]byte(path)))
 }
 
+func (t *transaction) isTracked(path string) bool { return t.records.Get([]byte(path)) != nil }
+
 // setRecord makes next the base of path, in place of previous.
 func (t *transaction) setRecord(path string, previous fileState, next *record) error {
 	if previous != next.fileState {
@@ -219,12 +225,18 @@ func (t *transaction) markUnaligned(path string) error {
 	return t.Bucket(unalignedBucket).Put([]byte(path), []byte{})
 }
 
+func (t *transaction) getConflict(path string) ConflictKind {
+	return ConflictKind(t.Bucket(conflictsBucket).Get([]byte(path)))
+}
+
 // setConflict records kind for path, or clears its conflict if kind is empty.
 func (t *transaction) setConflict(path string, kind ConflictKind) error {
+	key := []byte(path)
+	err := t.Bucket(removedDirectoriesBucket).Delete(key)
 	if kind == "" {
-		return errors.Join(t.Bucket(conflictsBucket).Delete([]byte(path)), t.Bucket(unreportedBucket).Delete([]byte(path)))
+		return errors.Join(err, t.Bucket(conflictsBucket).Delete(key), t.Bucket(unreportedBucket).Delete(key))
 	}
-	return t.Bucket(conflictsBucket).Put([]byte(path), []byte(kind))
+	return errors.Join(err, t.Bucket(conflictsBucket).Put(key, []byte(kind)))
 }
 
 // drainBucket visits each entry of a bucket, and then empties it.
@@ -264,4 +276,9 @@ func (t *transaction) readBucket(name []byte) map[string]string {
 func (c *Checkout) loadBucket(name []byte) (values map[string]string, err error) {
 	err = c.viewState(func(state *transaction) error { values = state.readBucket(name); return nil })
 	return values, err
+}
+
+func (c *Checkout) loadRecord(path string) (base record, err error) {
+	err = c.viewState(func(state *transaction) (err error) { base, err = state.getRecord(path); return err })
+	return base, err
 }

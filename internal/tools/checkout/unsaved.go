@@ -1,37 +1,41 @@
 package checkout
 
-import "github.com/civet-labs/cutlog/internal/tools/localfs"
+import (
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
 
-// hasUnsavedFile reports whether a file below directory is tracked, has a conflict, or was an edit before the sync.
-func (r *syncRun) hasUnsavedFile(directory string) (isFound bool, err error) {
+// listUnsavedFiles returns the files below directory that are tracked, have a conflict, or were edits before the sync.
+func (r *syncRun) listUnsavedFiles(directory string) (paths []string, err error) {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
-	err = r.viewState(func(state *transaction) (err error) {
-		isFound, err = r.searchUnsavedFile(state, cursor, directory, true)
-		return err
+	err = r.viewState(func(state *transaction) error {
+		return r.visitUnsavedFiles(state, cursor, directory, true, func(path string) { paths = append(paths, path) })
 	})
-	return isFound, err
+	return paths, err
 }
 
-func (r *syncRun) searchUnsavedFile(state *transaction, cursor *localfs.Cursor, path string, isDirectory bool) (bool, error) {
+func (r *syncRun) visitUnsavedFiles(state *transaction, cursor *localfs.Cursor, path string, isDirectory bool, visit func(string)) error {
 	isKnown := state.hasPathAtOrBelow(recordsBucket, path) || state.hasPathAtOrBelow(conflictsBucket, path)
-	if isExcluded, err := r.formerRules.isIgnoredOrWithheld(path, isDirectory); err != nil || isExcluded && !isKnown {
-		return false, err
+	if !isKnown {
+		if isOmitted, err := r.withheld.isIgnoredOrWithheld(r.withheld.rules.former, path, isDirectory); err != nil || isOmitted {
+			return err
+		}
 	}
 	if !isDirectory {
-		return true, nil
+		visit(path)
+		return nil
+	} else if base, err := state.getRecord(path); err != nil || base.mode == client.ModeSubmodule {
+		return err
 	}
 	entries, err := listEntries(cursor, path)
 	if err != nil || !isKnown && hasRepository(entries) {
-		return false, err
+		return err
 	}
 	for _, entry := range entries {
-		if isRepositoryName(entry.Name()) {
-			continue
-		}
-		if isFound, err := r.searchUnsavedFile(state, cursor, path+"/"+entry.Name(), entry.IsDir()); err != nil || isFound {
-			return isFound, err
+		if err == nil && !isRepositoryName(entry.Name()) {
+			err = r.visitUnsavedFiles(state, cursor, path+"/"+entry.Name(), entry.IsDir(), visit)
 		}
 	}
-	return false, nil
+	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -35,8 +36,8 @@ func (c *Checkout) recordFormerRules(updates []*update) error {
 	for _, current := range updates {
 		if changedPath := current.target.Path; current.base.mode == client.ModeSubmodule && current.target.Mode != client.ModeSubmodule {
 			unscannedDirectories = append(unscannedDirectories, changedPath)
-		} else if err == nil && slices.Contains(ruleFileNames, path.Base(changedPath)) {
-			contents[changedPath], err = c.readRuleFile(changedPath, "")
+		} else if err == nil && slices.Contains(pathrules.FileNames, path.Base(changedPath)) {
+			contents[changedPath], err = readLocalFile(c.root, changedPath, "")
 		}
 	}
 	for _, directory := range unscannedDirectories {
@@ -58,7 +59,7 @@ func (c *Checkout) listNestedRepositories(updates []*update) (directories []stri
 	isVisited := map[string]bool{"": true}
 	err = c.viewState(func(state *transaction) error {
 		for _, current := range updates {
-			for directory := getParentPath(current.target.Path); !isVisited[directory]; directory = getParentPath(directory) {
+			for directory := localfs.GetParentPath(current.target.Path); !isVisited[directory]; directory = localfs.GetParentPath(directory) {
 				isVisited[directory] = true
 				hasChild := func(name string) bool { return c.hasPath(directory + "/" + name) }
 				if !state.hasPathAtOrBelow(recordsBucket, directory) && slices.ContainsFunc(repositoryNames, hasChild) {
@@ -86,10 +87,10 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 	}
 	maps.DeleteFunc(newlyIgnored, func(_, value string) bool { return value == excludableConflict })
 	finder.wasEdit = localfs.AddAncestors(maps.Keys(newlyIgnored))
-	finder.former, finder.current, err = c.loadLocalRules()
+	finder.withheld, err = loadWithheldSet(c)
 	for changedPath := range formerFiles {
 		if err == nil && path.Base(changedPath) == gitignore.FileName {
-			err = finder.searchDirectory(getParentPath(changedPath))
+			err = finder.searchDirectory(localfs.GetParentPath(changedPath))
 		}
 	}
 	if err != nil {
@@ -110,27 +111,25 @@ func (c *Checkout) withholdExposedPaths() (withheld []Omission, err error) {
 		}
 		return errors.Join(err, state.putWithheldEntries(entries), state.clearBucket(formerRulesBucket))
 	})
-	return append(withheld, describeNewlyIgnoredFiles(finder.newlyIgnoredFiles, finder.current)...), err
+	return append(withheld, describeNewlyIgnoredFiles(finder.newlyIgnoredFiles, finder.withheld.rules.current)...), err
 }
 
-// exposureFinder finds the untracked paths that only one of former and current ignores.
+// exposureFinder finds the untracked paths that only the former or only the current rules ignore.
 type exposureFinder struct {
 	*Checkout
-	cursor          *localfs.Cursor
-	former, current *localRules
-	isVisited       map[string]bool
+	cursor    *localfs.Cursor
+	withheld  *withheldSet
+	isVisited map[string]bool
 	// wasEdit holds the files of newlyIgnoredBucket, and their directories.
 	wasEdit                         map[string]bool
 	exposedPaths, newlyIgnoredFiles []string
 }
 
-// describeExposedPath derives isNameIgnored from the former rules for that name in a hypothetical sibling directory.
-func (f *exposureFinder) describeExposedPath(exposedPath string) (withheldEntry, error) {
-	entry, describeErr := f.current.withheld.describePath(exposedPath)
-	scope, err := f.former.ignores.loadRules(getParentPath(exposedPath))
-	sibling := localfs.JoinPath(scope.path, "cutlog-probe")
-	entry.isNameIgnored = !scope.isChildIgnored(sibling, true) && scope.isChildIgnored(sibling+"/"+path.Base(exposedPath), entry.isDirectory)
-	return entry, errors.Join(describeErr, err)
+func (f *exposureFinder) describeExposedPath(path string) (withheldEntry, error) {
+	entry, refreshErr := f.withheld.refreshEntry(path, withheldEntry{})
+	isNameIgnored, err := f.withheld.rules.former.IsNameIgnored(path, entry.isDirectory)
+	entry.matchesName = isNameIgnored || !entry.isDirectory
+	return entry, errors.Join(refreshErr, err)
 }
 
 func (f *exposureFinder) searchDirectory(directory string) error {
@@ -167,8 +166,8 @@ func (f *exposureFinder) searchChild(path string, entry fs.DirEntry, tracked tra
 	if entry.IsDir() && tracked.directories[entry.Name()] {
 		return f.searchDirectory(path)
 	}
-	wasIgnored, formerErr := f.former.isIgnored(path, entry.IsDir())
-	isIgnored, currentErr := f.current.isIgnored(path, entry.IsDir())
+	wasIgnored, formerErr := f.withheld.rules.former.IsIgnored(path, entry.IsDir())
+	isIgnored, currentErr := f.withheld.rules.current.IsIgnored(path, entry.IsDir())
 	switch err := errors.Join(formerErr, currentErr); {
 	case err != nil || wasIgnored && isIgnored:
 		return err
@@ -183,8 +182,8 @@ func (f *exposureFinder) searchChild(path string, entry fs.DirEntry, tracked tra
 }
 
 func (f *exposureFinder) searchNewlyIgnoredChild(path string, entry fs.DirEntry) error {
-	switch isWithheld, err := f.former.withheld.containsPath(path); {
-	case err != nil || isWithheld:
+	switch reason, err := f.withheld.findOmissionReason(path); {
+	case err != nil || reason == reasonWithheld:
 		return err
 	case entry.IsDir():
 		return f.searchDirectory(path)

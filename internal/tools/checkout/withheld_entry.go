@@ -7,14 +7,20 @@ import (
 	"os"
 	"slices"
 
-	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // fileIdentity survives a rename. The inode alone is not enough, because the next new file gets that of a deleted one.
 // It is zero if the file system has no birth times.
 type fileIdentity struct{ inode, birthNanoseconds uint64 }
+
+// Code implements codec.Value.
+func (i *fileIdentity) Code(c *codec.Coder) {
+	codec.Uint(c, &i.inode)
+	codec.Uint(c, &i.birthNanoseconds)
+}
 
 func getFileIdentity(directory *os.Root, name string) fileIdentity {
 	info, err := directory.Lstat(name)
@@ -28,30 +34,24 @@ func getFileIdentity(directory *os.Root, name string) fileIdentity {
 type withheldEntry struct {
 	identity, parentIdentity fileIdentity
 	// files are at or below the path, and are neither tracked nor ignored.
-	files []withheldFile
-	// isAbsent means that a scan of the whole checkout has found nothing at the path.
-	isAbsent bool
-	// isNameIgnored means that the former rules ignored the last component of the path at any depth.
-	isNameIgnored bool
-	// isInferred means that the file only resembles a withheld one.
-	isInferred  bool
+	files       []withheldFile
 	isDirectory bool
-	// isTypeUnknown means that the path was absent at the migration from format version 2.
-	isTypeUnknown bool
+	// matchesName means that a new file with the last component of the path, as any of its components, is a possible copy.
+	matchesName bool
+	// isCopy means that the file had the name, the inode or the content of a withheld one.
+	isCopy bool
+	// isAbsent is not stored.
+	isAbsent bool
 }
 
 // Code implements codec.Value.
 func (e *withheldEntry) Code(c *codec.Coder) {
-	for _, identity := range []*fileIdentity{&e.identity, &e.parentIdentity} {
-		codec.Uint(c, &identity.inode)
-		codec.Uint(c, &identity.birthNanoseconds)
-	}
+	e.identity.Code(c)
+	e.parentIdentity.Code(c)
 	codec.Values(c, &e.files)
-	c.Bool(&e.isAbsent)
-	c.Bool(&e.isNameIgnored)
-	c.Bool(&e.isInferred)
 	c.Bool(&e.isDirectory)
-	c.Bool(&e.isTypeUnknown)
+	c.Bool(&e.matchesName)
+	c.Bool(&e.isCopy)
 }
 
 type withheldFile struct {
@@ -59,40 +59,25 @@ type withheldFile struct {
 	suffix string
 	// record has no version. Its signature saves reading the file again.
 	record
-	sample lineSample
-	// isNew means that the file may be a moved tracked one. After its path was withheld, it appeared, got the
-	// content of a record, or was rewritten while a tracked file with its name, content or inode was missing.
-	isNew bool
+	identity fileIdentity
 }
 
 // Code implements codec.Value.
 func (f *withheldFile) Code(c *codec.Coder) {
 	c.String(&f.suffix)
 	f.record.Code(c)
-	codec.Slice(c, &f.sample, (*codec.Coder).Fixed64)
-	c.Bool(&f.isNew)
+	f.identity.Code(c)
 }
 
 func (t *transaction) putWithheldEntries(entries map[string]withheldEntry) (err error) {
 	for _, path := range slices.Sorted(maps.Keys(entries)) {
-		if entry := entries[path]; entry.isInferred && entry.isAbsent {
+		if entry := entries[path]; entry.isCopy && entry.isAbsent {
 			err = errors.Join(err, t.Bucket(withheldBucket).Delete([]byte(path)))
 		} else {
 			err = errors.Join(err, t.Bucket(withheldBucket).Put([]byte(path), codec.Append(nil, &entry)))
 		}
 	}
 	return err
-}
-
-func (c *Checkout) listStoredHashes() (map[client.Hash]bool, error) {
-	hashes := map[client.Hash]bool{}
-	return hashes, c.viewState(func(state *transaction) error {
-		return state.records.ForEach(func(_, encoded []byte) error {
-			base, err := decodeRecord(encoded)
-			hashes[base.sha256] = true
-			return err
-		})
-	})
 }
 
 // ignoreUnreadable drops the errors that must not let a withheld file stop a command.
@@ -103,9 +88,9 @@ func ignoreUnreadable(err error) error {
 	return err
 }
 
-// refreshEntry returns entry with the current properties of path. An absent path keeps its identities, and has no files.
+// refreshEntry returns entry with the current properties of path. An absent path keeps them, because it may return.
 func (w *withheldSet) refreshEntry(path string, entry withheldEntry) (withheldEntry, error) {
-	lister := withheldLister{withheldSet: w, cursor: localfs.NewCursor(w.checkout.root), path: path, previous: map[string]withheldFile{}}
+	lister := withheldLister{w.rules.current, localfs.NewCursor(w.checkout.root), path, map[string]withheldFile{}, nil}
 	defer lister.cursor.Close()
 	for _, file := range entry.files {
 		lister.previous[file.suffix] = file
@@ -115,26 +100,23 @@ func (w *withheldSet) refreshEntry(path string, entry withheldEntry) (withheldEn
 	if err == nil {
 		info, err = directory.Lstat(name)
 	}
-	if entry.isAbsent = localfs.IsAbsent(err); err == nil {
-		entry.identity, entry.parentIdentity, entry.isDirectory = getFileIdentity(directory, name), getFileIdentity(directory, "."), info.IsDir()
-		err = lister.addFiles("", info.IsDir())
+	if entry.isAbsent = localfs.IsAbsent(err) || err == nil && entry.isCopy && info.IsDir(); err != nil || entry.isAbsent {
+		return entry, ignoreUnreadable(err)
 	}
-	var stateErr error
-	entry.files, stateErr = w.checkout.dropTrackedFiles(path, lister.files)
-	return entry, errors.Join(ignoreUnreadable(err), stateErr)
-}
-
-func (c *Checkout) dropTrackedFiles(path string, files []withheldFile) (untracked []withheldFile, err error) {
-	err = c.viewState(func(state *transaction) error {
-		untracked = slices.DeleteFunc(files, func(file withheldFile) bool { return state.records.Get([]byte(path+file.suffix)) != nil })
+	entry.identity, entry.parentIdentity, entry.isDirectory = getFileIdentity(directory, name), getFileIdentity(directory, "."), info.IsDir()
+	if err := ignoreUnreadable(lister.addFiles("", info.IsDir())); err != nil {
+		return entry, err
+	}
+	err = w.checkout.viewState(func(state *transaction) error {
+		entry.files = slices.DeleteFunc(lister.files, func(file withheldFile) bool { return state.isTracked(path + file.suffix) })
 		return nil
 	})
-	return untracked, err
+	return entry, err
 }
 
 // withheldLister collects the files at or below path that are not ignored.
 type withheldLister struct {
-	*withheldSet
+	rules    *pathrules.Rules
 	cursor   *localfs.Cursor
 	path     string
 	previous map[string]withheldFile
@@ -142,7 +124,7 @@ type withheldLister struct {
 }
 
 func (l *withheldLister) addFiles(suffix string, isDirectory bool) error {
-	if isIgnored, err := l.isIgnored(l.path+suffix, isDirectory); err != nil || isIgnored {
+	if isIgnored, err := l.rules.IsIgnored(l.path+suffix, isDirectory); err != nil || isIgnored {
 		return err
 	} else if !isDirectory {
 		return l.addFile(suffix)
@@ -157,27 +139,18 @@ func (l *withheldLister) addFiles(suffix string, isDirectory bool) error {
 }
 
 func (l *withheldLister) addFile(suffix string) error {
-	file, wasListed := l.previous[suffix]
-	local, err := inspectPath(l.cursor, l.path+suffix, &file.record)
+	directory, name, err := l.cursor.OpenParent(l.path + suffix)
+	if err != nil {
+		return err
+	}
+	file := l.previous[suffix]
+	local, err := inspectFile(directory, name, &file.record)
 	if err := ignoreUnreadable(err); err != nil || local.isAbsent() {
 		return err
 	}
-	if !wasListed || local.sha256 != file.sha256 {
-		storedHashes, err := l.loadStoredHashes()
-		if err != nil {
-			return err
-		}
-		file.sample, file.isNew = sampleLines(local.content), file.isNew || !wasListed || storedHashes[local.sha256]
+	if current := computeSignature(local.info); current != file.signature {
+		file = withheldFile{suffix, record{fileState: local.fileState, signature: current}, getFileIdentity(directory, name)}
 	}
-	if !file.isNew && computeSignature(local.info) != file.signature {
-		missing, err := l.loadMissingFiles()
-		if err != nil {
-			return err
-		}
-		file.isNew = missing.findTarget(&client.Entry{Path: l.path + suffix, SHA256: local.sha256}) != "" ||
-			localfs.GetInode(local.info) != file.signature.inode && missing.findRenameSource(l.cursor, l.path+suffix) != ""
-	}
-	file.suffix, file.fileState, file.signature = suffix, local.fileState, computeSignature(local.info)
 	l.files = append(l.files, file)
 	return nil
 }

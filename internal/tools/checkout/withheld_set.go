@@ -6,36 +6,46 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// withheldSet recognizes the withheld paths, also after a rename, and their possible copies. It is safe for concurrent use.
+// A match outside a withheld path may be an unrelated file, so a save is refused until the user has decided.
+const reasonPossibleCopy = "it has the name or the content of a withheld file; ignore it, or use `cutlog save --include`"
+
+// minCopyBytes leaves out the contents that unrelated files share, such as "" and "{}".
+const minCopyBytes = 4
+
+// withheldSet recognizes the withheld paths by path, inode, name and exact content. It is safe for concurrent use.
 type withheldSet struct {
 	checkout *Checkout
+	rules    *ruleFiles
 	// entries is withheldBucket.
 	entries   map[string]string
 	loadIndex func() (*withheldIndex, error)
-	loadRules func() (*localRules, error)
 	// loadStoredHashes returns the content hashes of the records.
 	loadStoredHashes func() (map[client.Hash]bool, error)
-	loadExcludeRules func() (*localRules, error)
-	loadMissingFiles func() (missingFiles, error)
 
 	mutex     sync.Mutex
 	isChecked map[string]bool
-	// matches are the checked paths that are a withheld file or directory, or a possible copy of a file.
+	// matches are the checked paths that are a renamed entry or a possible copy.
 	matches map[string]withheldEntry
 }
 
 // withheldIndex holds the recorded and the current properties of the withheld paths.
 type withheldIndex struct {
-	copyDetector
 	recorded map[renameKey]withheldEntry
 	current  map[string]withheldEntry
+	// names, hashes and identities leave out the paths that are ignored again. Their copies are ordinary files, as in git.
+	names      map[string]bool
+	hashes     map[client.Hash]bool
+	identities map[fileIdentity]bool
 }
 
 // renameKey is the identity of a path and an empty name, or the identity of its directory and its name.
@@ -49,100 +59,82 @@ func listRenameKeys(identity, parentIdentity fileIdentity, name string) []rename
 	return slices.DeleteFunc(keys, func(key renameKey) bool { return key.fileIdentity == fileIdentity{} })
 }
 
-func (c *Checkout) newWithheldSet(state *transaction) *withheldSet {
-	set := &withheldSet{checkout: c, entries: state.readBucket(withheldBucket), isChecked: map[string]bool{}}
-	set.loadIndex, set.matches = sync.OnceValues(set.buildIndex), map[string]withheldEntry{}
-	set.loadStoredHashes = sync.OnceValues(c.listStoredHashes)
-	set.loadExcludeRules, set.loadMissingFiles = sync.OnceValues(c.loadExcludeRules), sync.OnceValues(c.indexMissingFiles)
-	set.loadRules = sync.OnceValues(func() (*localRules, error) {
-		_, current, err := c.loadLocalRules()
-		return current, err
-	})
-	return set
-}
-
-func (w *withheldSet) isIgnored(path string, isDirectory bool) (bool, error) {
-	rules, err := w.loadRules()
-	if err != nil {
-		return false, err
+func loadWithheldSet(c *Checkout) (_ *withheldSet, err error) {
+	set := &withheldSet{checkout: c, isChecked: map[string]bool{}, matches: map[string]withheldEntry{}}
+	set.loadIndex, set.loadStoredHashes = sync.OnceValues(set.buildIndex), sync.OnceValues(set.listStoredHashes)
+	if set.rules, err = loadRuleFiles(c); err == nil {
+		set.entries, err = c.loadBucket(withheldBucket)
 	}
-	return rules.isIgnored(path, isDirectory)
+	return set, err
 }
 
-// isExcluded reports whether the user has chosen to omit the file at path. A negated pattern may keep it from being ignored.
-func (w *withheldSet) isExcluded(path string) bool {
-	rules, _ := w.loadExcludeRules()              // loadRules reports an unreadable excludeFile
-	isExcluded, _ := rules.isIgnored(path, false) // it reads no file
-	return isExcluded
+func (w *withheldSet) listStoredHashes() (map[client.Hash]bool, error) {
+	hashes := map[client.Hash]bool{}
+	return hashes, w.checkout.viewState(func(state *transaction) error {
+		return state.records.ForEach(func(_, encoded []byte) error {
+			base, err := decodeRecord(encoded)
+			hashes[base.sha256] = true
+			return err
+		})
+	})
 }
 
 func (w *withheldSet) buildIndex() (*withheldIndex, error) {
-	detector := copyDetector{
-		names: map[string]bool{}, filesByLine: map[uint64][]*withheldFile{},
-		absentPaths: map[*withheldFile]string{}, published: publishedLines{checkout: w.checkout, isFound: map[uint64]bool{}},
+	index := &withheldIndex{
+		map[renameKey]withheldEntry{}, map[string]withheldEntry{}, map[string]bool{}, map[client.Hash]bool{}, map[fileIdentity]bool{},
 	}
-	index := &withheldIndex{detector, map[renameKey]withheldEntry{}, map[string]withheldEntry{}}
 	for _, withheldPath := range slices.Sorted(maps.Keys(w.entries)) {
 		if err := w.indexEntry(index, withheldPath); err != nil {
 			return nil, fmt.Errorf("read %q: %w", withheldPath, err)
 		}
 	}
+	delete(index.identities, fileIdentity{})
 	return index, nil
-}
-
-// describePath returns the entry of a path that becomes withheld.
-func (w *withheldSet) describePath(path string) (withheldEntry, error) {
-	entry, err := w.refreshEntry(path, withheldEntry{})
-	for index := range entry.files {
-		entry.files[index].isNew = false
-	}
-	return entry, err
 }
 
 func (w *withheldSet) indexEntry(index *withheldIndex, withheldPath string) error {
 	var recorded withheldEntry
-	err := codec.Decode([]byte(w.entries[withheldPath]), &recorded)
-	if err == nil {
-		recorded.files, err = w.checkout.dropTrackedFiles(withheldPath, recorded.files)
-	}
-	if err != nil {
+	if err := codec.Decode([]byte(w.entries[withheldPath]), &recorded); err != nil {
 		return err
 	}
 	current, err := w.refreshEntry(withheldPath, recorded)
-	isIgnored, rulesErr := w.isIgnored(withheldPath, current.isDirectory)
-	if current.isAbsent && !isIgnored {
-		current.files = recorded.files // it may return from outside the checkout
-	}
-	current.isAbsent = current.isAbsent || current.isInferred && current.isDirectory
 	index.current[withheldPath] = current
 	for _, key := range listRenameKeys(recorded.identity, recorded.parentIdentity, path.Base(withheldPath)) {
-		if _, hasOther := index.recorded[key]; !hasOther || !recorded.isAbsent { // an earlier path of a renamed entry has outdated files
+		if _, hasOther := index.recorded[key]; !hasOther || !recorded.isCopy {
 			index.recorded[key] = recorded
 		}
 	}
-	// The copies of a path that is ignored again are ordinary files, as in git.
+	isIgnored, rulesErr := w.rules.current.IsIgnored(withheldPath, current.isDirectory)
 	if err := errors.Join(err, ignoreUnreadable(rulesErr)); err != nil || isIgnored {
 		return err
 	}
-	if !recorded.isAbsent {
-		index.addNames(withheldPath, &recorded, &current)
+	if recorded.matchesName {
+		index.names[path.Base(withheldPath)] = true
 	}
-	storedHashes, err := w.loadStoredHashes()
-	files := slices.Concat(recorded.files, current.files)
-	if recorded.isAbsent && current.isAbsent {
-		files = recorded.files
-		for fileIndex := range files {
-			index.absentPaths[&files[fileIndex]] = withheldPath
+	return w.checkout.viewState(func(state *transaction) error {
+		for _, file := range slices.Concat(recorded.files, current.files) {
+			if !state.isTracked(withheldPath + file.suffix) {
+				index.hashes[file.sha256], index.identities[file.identity] = true, true
+			}
 		}
-	}
-	index.addContents(files, storedHashes)
-	return err
+		return nil
+	})
 }
 
-// containsPath reports whether the untracked path, or a directory above it, is withheld. A possible copy is not.
-func (w *withheldSet) containsPath(untrackedPath string) (bool, error) {
+// isIgnoredOrWithheld reports whether the untracked path, or a directory above it, is ignored by rules or withheld.
+func (w *withheldSet) isIgnoredOrWithheld(rules *pathrules.Rules, untrackedPath string, isDirectory bool) (bool, error) {
+	if isIgnored, err := rules.IsIgnored(untrackedPath, isDirectory); err != nil || isIgnored {
+		return isIgnored, err
+	}
 	reason, err := w.findOmissionReason(untrackedPath)
 	return reason == reasonWithheld, err
+}
+
+// isOmitted reports whether the untracked file at path is ignored by rules, is withheld, or is a possible copy.
+func (w *withheldSet) isOmitted(rules *pathrules.Rules, path string) (bool, error) {
+	isIgnored, rulesErr := rules.IsIgnored(path, false)
+	reason, err := w.findOmissionReason(path)
+	return isIgnored || reason != "", errors.Join(rulesErr, err)
 }
 
 // findOmissionReason returns reasonWithheld, reasonPossibleCopy, or "" if untrackedPath is an ordinary new path.
@@ -168,7 +160,7 @@ func (w *withheldSet) findOmissionReason(untrackedPath string) (string, error) {
 			}
 			entry, isFound = w.matches[prefix]
 		}
-		if isFound && (!entry.isInferred || !entry.isAbsent && w.isExcluded(prefix)) {
+		if isFound && (!entry.isCopy || !entry.isAbsent && w.rules.isExcluded(prefix, false)) {
 			return reasonWithheld, nil
 		} else if isFound && !entry.isAbsent {
 			return reasonPossibleCopy, nil
@@ -206,60 +198,53 @@ func (w *withheldSet) findOriginal(index *withheldIndex, candidatePath string) (
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range listRenameKeys(getFileIdentity(directory, name), getFileIdentity(directory, "."), name) {
+	identity := getFileIdentity(directory, name)
+	for _, key := range listRenameKeys(identity, getFileIdentity(directory, "."), name) {
 		if original, isRenamed := index.recorded[key]; isRenamed {
 			return &original, nil
 		}
-	}
-	hasName := index.matchesName(candidatePath)
-	if !hasName && len(index.filesByLine) == 0 {
-		return nil, nil
 	}
 	local, err := inspectFile(directory, name, &record{})
 	if err := ignoreUnreadable(err); err != nil || local.isAbsent() {
 		return nil, err
 	}
+	hasName := slices.ContainsFunc(strings.Split(candidatePath, "/"), func(component string) bool { return index.names[component] })
+	hasContent := index.hashes[local.sha256] && len(local.content) >= minCopyBytes
+	if !hasName && !hasContent && !index.identities[identity] {
+		return nil, nil
+	}
+	// The content of a record is published already.
 	if storedHashes, err := w.loadStoredHashes(); err != nil || storedHashes[local.sha256] {
 		return nil, err
 	}
-	if !hasName {
-		if isMatch, err := index.matchesContent(name, &local); err != nil || !isMatch {
-			return nil, err
-		}
-	}
-	return &withheldEntry{isInferred: true}, nil
+	return &withheldEntry{isCopy: true}, nil
 }
 
-// listCurrentEntries returns the refreshed entries and the matches.
-func (w *withheldSet) listCurrentEntries() (map[string]withheldEntry, error) {
+// listChangedEntries returns the matches, and the entries that have to be stored again or deleted.
+func (w *withheldSet) listChangedEntries() (map[string]withheldEntry, error) {
 	index, err := w.loadIndex()
 	if err != nil {
 		return nil, err
 	}
 	entries := maps.Clone(index.current)
+	maps.DeleteFunc(entries, func(path string, entry withheldEntry) bool {
+		return string(codec.Append(nil, &entry)) == w.entries[path] && (!entry.isCopy || !entry.isAbsent)
+	})
 	maps.Copy(entries, w.matches)
 	return entries, nil
 }
 
-// listChangedEntries returns the matches, and the entries whose files have changed.
-func (w *withheldSet) listChangedEntries() (map[string]withheldEntry, error) {
-	entries, err := w.listCurrentEntries()
-	maps.DeleteFunc(entries, func(path string, entry withheldEntry) bool {
-		return string(codec.Append(nil, &entry)) == w.entries[path]
-	})
-	return entries, err
-}
-
-// listNewFiles returns the sorted paths of the withheld files that have isNew.
-func (w *withheldSet) listNewFiles() (paths []string, _ error) {
-	entries, err := w.listCurrentEntries()
-	for path, entry := range entries {
-		for _, file := range entry.files {
-			if file.isNew && !entry.isAbsent && !w.isExcluded(path+file.suffix) {
-				paths = append(paths, path+file.suffix)
-			}
+// checkPossibleCopies refuses a save whose scan has skipped a possible copy.
+func checkPossibleCopies(skipped []Omission, options SaveOptions) error {
+	var copyPaths []string
+	for _, omission := range skipped {
+		if omission.Reason == reasonPossibleCopy {
+			copyPaths = append(copyPaths, omission.Path)
 		}
 	}
-	slices.Sort(paths)
-	return paths, err
+	if len(copyPaths) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s has the name or the content of a withheld path, which was ignored until the rules changed; %s",
+		gitformat.QuotePath(copyPaths[0]), formatInclusionAdvice(copyPaths, options))
 }

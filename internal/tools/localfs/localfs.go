@@ -47,6 +47,15 @@ func JoinPath(directory, name string) string {
 	return directory + "/" + name
 }
 
+// GetParentPath returns "" for a child of the root.
+func GetParentPath(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
+
+// IsDirectory does not follow a symlink at path.
+func IsDirectory(root *os.Root, path string) bool {
+	info, err := root.Lstat(path)
+	return err == nil && info.IsDir()
+}
+
 // AddAncestors returns the set of paths and of the directories above them, up to ".".
 func AddAncestors(paths iter.Seq[string]) map[string]bool {
 	isListed := map[string]bool{}

@@ -1,4 +1,4 @@
-package checkout
+package pendingsave
 
 import (
 	"testing"
@@ -10,26 +10,31 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
+type memoryJournal struct{ outcome *client.Outcome }
+
+func (j *memoryJournal) BeginSave(Record) error { return nil }
+
+func (j *memoryJournal) FinishSave(outcome client.Outcome) error { j.outcome = &outcome; return nil }
+
 func TestInterruptedSaveDoesNotClaimEqualChangeOfLaterEpoch(t *testing.T) {
 	store, ctx := testcluster.Start(t).Dial(), testcluster.NewContext(t)
-	checkout := newRaceFixture(t).Checkout
-	prepared := &preparedSave{records: make([]record, 1)}
-	prepared.header.Operations = []change.Operation{{Kind: change.Assert, Path: "lock"}}
+	header := change.Header{Operations: []change.Operation{{Kind: change.Assert, Path: "lock"}}}
 	var agent *client.Agent
-	var interrupted []pendingSave
+	var interrupted []Record
 	for range 2 {
 		var err error
 		agent, err = store.OpenAgent(ctx, "agent")
 		require.NoError(t, err)
-		require.NoError(t, checkout.recordPendingSave(agent, prepared))
-		interrupted = append(interrupted, *checkout.metadata.PendingSave)
+		interrupted = append(interrupted, Record{agent.Name(), agent.NextSequence(), header.ComputeRequestDigest(), agent.Epoch()})
 	}
 	saved, err := agent.Save(ctx, client.Change{Files: []client.Operation{client.Assert("lock", client.BaseVersion(0))}})
 	require.NoError(t, err)
 
 	for index, expected := range []*client.Receipt{nil, &saved} {
-		receipt, err := findReceipt(ctx, store, &interrupted[index])
+		journal := new(memoryJournal)
+		receipt, err := Resolve(ctx, store, journal, &interrupted[index])
 		require.NoError(t, err)
 		require.Equal(t, expected, receipt)
+		require.Equal(t, expected != nil, journal.outcome.Status == client.StatusApplied)
 	}
 }

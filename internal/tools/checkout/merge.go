@@ -1,0 +1,85 @@
+package checkout
+
+import (
+	"context"
+	"errors"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/filemerge"
+)
+
+// mergeEdit combines local, which differs from the base of u, with the target. It changes no file.
+// The result is valid if u.action is then actionMerge.
+func (r *syncRun) mergeEdit(ctx context.Context, u *update, local *localFile, targetContent []byte) (merged filemerge.File, err error) {
+	isOmitted := false
+	if u.base.isAbsent() {
+		if isOmitted, err = r.withheld.isOmitted(r.withheld.rules.former, u.target.Path); err != nil {
+			return merged, err
+		}
+	}
+	switch {
+	case local.fileState == getEntryState(&u.target) && u.isBeforeLatest && (!isOmitted || r.isListedEdit(u.target.Path)):
+		u.blockReason = reasonIrreversible // it would be no edit relative to the new base
+	case local.fileState == getEntryState(&u.target):
+		u.isLocalEqual = true
+	case isOmitted:
+		u.blockReason = reasonIgnoredFile // a merge would make the file tracked, and the next save would publish it
+	default:
+		if merged, err = r.mergeVersions(ctx, u, u.target.Path, local, targetContent); u.isBeforeLatest && u.conflict != "" {
+			u.blockReason = reasonIrreversible
+		} else if u.blockReason == "" && u.conflict != ConflictUnmergeable {
+			u.action = actionMerge
+		}
+	}
+	return merged, err
+}
+
+// isListedEdit reports whether the untracked file at path is an unsaved edit, whatever the rules of the current position say.
+func (r *syncRun) isListedEdit(path string) bool {
+	isListed := true
+	_ = r.viewState(func(state *transaction) error { // after an error, the file counts as an edit
+		isListed = state.Bucket(newlyIgnoredBucket).Get([]byte(path)) != nil || state.getConflict(path) != ""
+		return nil
+	})
+	return isListed
+}
+
+// mergeVersions merges local, which derives from the base of u at basePath, with the target. It sets u.conflict and u.blockReason.
+func (r *syncRun) mergeVersions(
+	ctx context.Context, u *update, basePath string, local *localFile, targetContent []byte,
+) (merged filemerge.File, err error) {
+	base, ours := filemerge.File{Mode: u.base.mode}, filemerge.File{Mode: local.mode, Content: local.content}
+	theirs := filemerge.File{Mode: u.target.Mode, Content: targetContent}
+	switch {
+	case !u.base.isRegular():
+	case u.base.sha256 == local.sha256:
+		base.Content = local.content
+	case u.base.sha256 == u.target.SHA256:
+		base.Content = targetContent
+	default:
+		var file client.File
+		file, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, basePath)
+		base.Content = file.Content
+	}
+	if errors.Is(err, client.ErrUndecodableContent) || err == nil && local.content == nil {
+		u.conflict = ConflictUnmergeable
+		return merged, nil
+	}
+	// The local attributes apply, as in git, and also those that arrive with the same sync.
+	localDriver, localErr := r.withheld.rules.former.GetMergeDriver(basePath)
+	storedDriver, storedErr := r.targetRules.GetMergeDriver(u.target.Path)
+	if err := errors.Join(err, localErr, storedErr); err != nil {
+		return merged, err
+	}
+	options := filemerge.Options{Driver: max(localDriver, storedDriver), OursLabel: "local", TheirsLabel: formatMarkerLabel(u.target.Version)}
+	merged, outcome := filemerge.Merge(base, ours, theirs, options)
+	switch {
+	case outcome == filemerge.Markers:
+		u.conflict = ConflictMarkers
+	case outcome == filemerge.Unmergeable:
+		u.conflict = ConflictUnmergeable
+	case u.isBeforeLatest && !filemerge.IsReversible(base, ours, theirs, merged, options):
+		u.blockReason = reasonIrreversible
+	}
+	return merged, nil
+}

@@ -1,0 +1,132 @@
+// Package pathrules evaluates the .gitignore and .gitattributes files of a tree for single paths.
+package pathrules
+
+import (
+	"context"
+	"path"
+	"slices"
+	"sync"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/gitattributes"
+	"github.com/civet-labs/cutlog/internal/model/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// FileNames are the files that decide how the other files in and below their directory are treated.
+var FileNames = []string{gitignore.FileName, gitattributes.FileName}
+
+// Scope is a directory with the ignore rules that apply inside it.
+type Scope struct {
+	Path  string
+	rules *gitignore.Rules
+	// isIgnored means that everything in the directory is ignored.
+	isIgnored bool
+}
+
+// AddPatterns returns s with the content of an ignore file in its directory, at the highest precedence.
+func (s Scope) AddPatterns(content []byte) Scope {
+	s.rules = s.rules.Extend(s.Path, content)
+	return s
+}
+
+// EnterDirectory returns the scope of the child at path, without that directory's own patterns.
+func (s Scope) EnterDirectory(path string) Scope {
+	return Scope{path, s.rules, s.IsChildIgnored(path, true)}
+}
+
+// IsChildIgnored takes the whole path of an entry of the directory.
+func (s Scope) IsChildIgnored(path string, isDirectory bool) bool {
+	return s.isIgnored || s.rules.IsIgnored(path, isDirectory)
+}
+
+// FileReader returns nil for a path that is not a regular file.
+type FileReader func(path string) ([]byte, error)
+
+// Rules read each rule file at most once, when it is first needed. They are safe for concurrent use.
+type Rules struct {
+	ignores    loader[Scope]
+	attributes loader[*gitattributes.Rules]
+}
+
+// New returns the rules of the tree that readFile reads. The patterns in excludes have the lowest precedence.
+func New(readFile FileReader, excludes []byte) *Rules {
+	rules := new(Rules)
+	rules.ignores.extend = func(parent Scope, directory string) (Scope, error) {
+		content, err := readFile(localfs.JoinPath(directory, gitignore.FileName))
+		if directory == "" {
+			return parent.AddPatterns(excludes).AddPatterns(content), err
+		}
+		return parent.EnterDirectory(directory).AddPatterns(content), err
+	}
+	rules.attributes.extend = func(parent *gitattributes.Rules, directory string) (*gitattributes.Rules, error) {
+		content, err := readFile(localfs.JoinPath(directory, gitattributes.FileName))
+		return parent.Extend(directory, content), err
+	}
+	return rules
+}
+
+// NewStored returns the rules of the store's tree at position.
+func NewStored(ctx context.Context, store *client.Client, position uint64) *Rules {
+	return New(func(path string) ([]byte, error) {
+		contents, err := ReadStoredFiles(ctx, store, position, []string{path})
+		return []byte(contents[path]), err
+	}, nil)
+}
+
+// ReadStoredFiles has "" for each of paths that is no regular file at position, and leaves out a file that does not decode.
+func ReadStoredFiles(ctx context.Context, store *client.Client, position uint64, paths []string) (map[string]string, error) {
+	entries, err := store.NewSnapshot(position).StatFiles(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	contents := map[string]string{}
+	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) {}) {
+		if err != nil {
+			return nil, err
+		}
+		if contents[file.Path] = ""; file.Mode == client.ModeFile || file.Mode == client.ModeExecutable {
+			contents[file.Path] = string(file.Content)
+		}
+	}
+	return contents, nil
+}
+
+// IsIgnored reports whether a pattern matches path or a directory above it.
+func (r *Rules) IsIgnored(path string, isDirectory bool) (bool, error) {
+	scope, err := r.ignores.load(localfs.GetParentPath(path))
+	return scope.IsChildIgnored(path, isDirectory), err
+}
+
+// IsNameIgnored reports whether the last component of ignoredPath is also ignored in a new sibling directory, and so at any depth.
+func (r *Rules) IsNameIgnored(ignoredPath string, isDirectory bool) (bool, error) {
+	scope, err := r.ignores.load(localfs.GetParentPath(ignoredPath))
+	sibling := localfs.JoinPath(scope.Path, "cutlog-probe")
+	return !scope.IsChildIgnored(sibling, true) && scope.IsChildIgnored(sibling+"/"+path.Base(ignoredPath), isDirectory), err
+}
+
+// GetMergeDriver returns the driver that the attributes give the file at path.
+func (r *Rules) GetMergeDriver(path string) (gitattributes.MergeDriver, error) {
+	attributes, err := r.attributes.load(localfs.GetParentPath(path))
+	return attributes.GetMergeDriver(path), err
+}
+
+// loader derives the Value of each directory from that of its parent, once.
+type loader[Value any] struct {
+	// extend gets the zero Value as the parent of the root.
+	extend func(parent Value, directory string) (Value, error)
+	// loaders maps a directory to a func() (Value, error).
+	loaders sync.Map
+}
+
+func (l *loader[Value]) load(directory string) (Value, error) {
+	load, _ := l.loaders.LoadOrStore(directory, sync.OnceValues(func() (parent Value, err error) {
+		if directory != "" {
+			if parent, err = l.load(localfs.GetParentPath(directory)); err != nil {
+				return parent, err
+			}
+		}
+		return l.extend(parent, directory)
+	}))
+	return load.(func() (Value, error))()
+}

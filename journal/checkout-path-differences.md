@@ -1,0 +1,53 @@
+# Checkouts save the path differences
+
+**Problem.** A save publishes the difference between a directory and its bases, but leaves some paths out. If a file moves to such a path, the save publishes only the deletion.
+Up to commit ce48c43, five detectors looked for the other half: by name, content, inode and birth time, in withheld, ignored and nested directories, outside the prefixes, and among preserved files.
+A sixth compared samples of 16 lines to find edited copies of withheld files. Each fix left a smaller gap, and 8 of the README's known issues were such gaps.
+An inode is not recorded on tmpfs or right after a save, and an edited copy has neither the inode nor the content. No detector can close that.
+
+## Deletions
+
+| Option | Result |
+| --- | --- |
+| More detectors | Not built. The 6 cases of `SaveDeletesAFileThatMovedToAnOmittedPath` would each need one. |
+| Every deletion needs consent | Not built. Every rename would need a flag, so agents would always pass it. |
+| Consent only if the save can miss a path | Chosen. It needs no fact about the file. |
+
+The third option catches all 6 cases, both of `SavePublishesHalfOfAnEditedMove`, and the submodule without an inode.
+
+- The current rules are not enough for "matches an ignore rule". In `mv old new`, with `old/.gitignore`, the rule moves away with its files. So the stored content of an edited rule file counts too.
+- An unselected edit is no omission. `save PATH` is a request for a part, and it scans only that part.
+- `save .` must not count as naming a deletion, and neither must `save old new` after a move. A save of absent paths alone does.
+
+**The cost** is false refusals: while a withheld file or a nested repository exists, every deletion needs the flag, until that path is ignored.
+In the model test, where a fifth of the files match a rule that another agent toggles and nobody cleans up, 133 of 421 saves were refused (24 seeds). A checkout without such paths has none.
+
+## Withheld files
+
+The samples go, and with them the search of all tracked files for published lines. Path and inode withhold a file. A name or exact content only refuses the save, because silently omitting an unrelated `config.json` would break a build.
+
+- I wanted to stop recording possible copies. Then `cp .env copy`, an edit of `.env` and two saves publish the copy, because the first scan replaces the hash.
+- A file's name now always counts. Before, a rule such as `/api/.env` left `web/.env` to the samples.
+- Exact content without a lower bound refused a new file that held `1`, like a withheld one. The bound of 4 bytes is the one that lines had.
+
+## Earlier positions
+
+| Option | Result |
+| --- | --- |
+| Copy the file to `.cutlog/preserved`, and continue | The former design. The sync back lacked the edit, and a rename could lose its target. |
+| Remember the edit, and reapply it | Not built. It needs a second base for each file, and a rule for edits that are made meanwhile. |
+| Refuse before any write | Chosen. In the model, 37 of 395 such syncs were refused. |
+
+Refusing unsaved deletions too would have removed their deferral. But checkouts of format 3 hold deferred deletions, so the code that applies them has to stay, and a bisection works with it.
+Its one bug was a kill between a write and the commit of its batch. The deferral is now committed before any write.
+
+## Renames
+
+The net difference cannot show a rename: a file may be edited before or after it, and equal content may come from two unrelated changes. So the sync reads the history of the path, and only of an edited path that the target lacks.
+Content that one change deletes or creates twice pairs nothing.
+
+Renaming the local file and its record would be one step, but a base names a version at its own path, and the new path has no version with that content.
+So the merged file is created first and the old one deleted afterwards, with the existing intents. A kill can leave both, and never neither.
+
+A new file is not moved with its directory, because git's rule for that is a majority vote. It is a conflict. A bisection to a position before the directory existed looks the same,
+so the conflict is recorded without a report, and ends if the directory returns. Without that record, a directory that was moved during the bisection went unnoticed.
