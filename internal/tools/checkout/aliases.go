@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -20,7 +21,7 @@ type aliasDetector struct {
 
 // newAliasDetector returns nil if the file system distinguishes case.
 func (c *Checkout) newAliasDetector() *aliasDetector {
-	if !c.hasPath(strings.ToUpper(stateFile)) {
+	if !c.hasPath(strings.ToUpper(statedb.Path)) {
 		return nil
 	}
 	return &aliasDetector{listNames: localfs.ListNames}

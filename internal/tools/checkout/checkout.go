@@ -11,36 +11,27 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
-
-	"go.etcd.io/bbolt"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/displaced"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-const (
-	stateFile   = localfs.StateDirectory + "/state.db"
-	lockTimeout = 10 * time.Second
-	// workerCount bounds parallel file system work and content requests.
-	workerCount = 16
-)
+// workerCount bounds parallel file system work and content requests.
+const workerCount = 16
 
 // Checkout is an open checkout. It holds an exclusive lock on the state, and is not safe for concurrent use.
 type Checkout struct {
-	root     *os.Root
-	database *bbolt.DB
-	metadata metadata
-	// stateFileInfo identifies the file that database has open.
-	stateFileInfo fs.FileInfo
-	// isStateReplaced means that the state directory does not agree with generationAttribute.
-	isStateReplaced bool
+	root      *os.Root
+	database  *statedb.Database
+	metadata  metadata
+	displaced *displaced.Files
 }
 
 // Settings are what a checkout remembers from its creation.
@@ -62,7 +53,7 @@ func Create(directory string, settings Settings) (*Checkout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Lstat(filepath.Join(directory, stateFile)); err != nil {
+	if _, err := os.Lstat(filepath.Join(directory, statedb.Path)); err != nil {
 		if err := createStateDirectory(directory); err != nil {
 			return nil, err
 		}
@@ -94,7 +85,7 @@ func (c *Checkout) setServers(settings Settings) error {
 	if err := c.updateState(func(state *transaction) error { state.Servers = settings.Servers; return nil }); err != nil {
 		return err
 	}
-	if err := localfs.FlushPaths(c.root, []string{stateFile, localfs.StateDirectory + "/" + gitignore.FileName}); err != nil {
+	if err := localfs.FlushPaths(c.root, []string{statedb.Path, localfs.StateDirectory + "/" + gitignore.FileName}); err != nil {
 		return err
 	}
 	return c.writeOrigin()

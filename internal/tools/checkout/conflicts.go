@@ -186,7 +186,7 @@ func (c *Checkout) listUnreportedConflicts() (conflicts []Conflict, err error) {
 
 // MarkReported stops later syncs from repeating result.Conflicts and result.Preserved.
 func (c *Checkout) MarkReported(result *SyncResult) error {
-	return errors.Join(c.MarkPreservedFilesReported(), c.updateState(func(state *transaction) (err error) {
+	return errors.Join(c.displaced.MarkPreservedFilesReported(), c.updateState(func(state *transaction) (err error) {
 		for _, conflict := range result.Conflicts {
 			err = errors.Join(err, state.Bucket(unreportedBucket).Delete([]byte(conflict.Path)))
 		}

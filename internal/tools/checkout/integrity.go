@@ -42,12 +42,12 @@ func computeStateChecksum(tx *bbolt.Tx) []byte {
 func (c *Checkout) verifyState(tx *bbolt.Tx) error {
 	for _, name := range allBuckets {
 		if tx.Bucket(name) == nil && (c.metadata.FormatVersion > 3 || !bytes.Equal(name, removedDirectoriesBucket)) {
-			return c.newDamageError(fmt.Sprintf("bucket %s is missing", name))
+			return c.database.NewDamageError(fmt.Sprintf("bucket %s is missing", name))
 		}
 	}
 	if !bytes.Equal(tx.Bucket(metadataBucket).Get(checksumKey), computeStateChecksum(tx)) ||
 		c.metadata.RecordsChecksum != computeBucketChecksum(tx, recordsBucket) {
-		return c.newDamageError("its checksum is wrong")
+		return c.database.NewDamageError("its checksum is wrong")
 	}
 	return nil
 }

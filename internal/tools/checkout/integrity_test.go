@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 )
 
 func readAllBuckets(c *Checkout) (buckets map[string]map[string]string, err error) {
@@ -38,7 +39,7 @@ func TestFlippedBitInTheStateIsRefusedOrHasNoEffect(t *testing.T) {
 	}))
 	expected, err := readAllBuckets(c)
 	require.NoError(t, errors.Join(err, c.root.WriteFile(".env", nil, 0o666), c.Close()))
-	statePath := filepath.Join(directory, stateFile)
+	statePath := filepath.Join(directory, statedb.Path)
 	intact, err := os.ReadFile(statePath)
 	require.NoError(t, err)
 	file, err := os.OpenFile(statePath, os.O_WRONLY, 0)
@@ -64,6 +65,6 @@ func TestFlippedBitInTheStateIsRefusedOrHasNoEffect(t *testing.T) {
 
 func TestCommitToADeletedStateFileFails(t *testing.T) {
 	f := newRaceFixture(t)
-	require.NoError(t, f.root.Remove(stateFile))
+	require.NoError(t, f.root.Remove(statedb.Path))
 	require.ErrorContains(t, f.updateState(func(*transaction) error { return nil }), "was deleted or replaced")
 }

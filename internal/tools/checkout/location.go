@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -36,7 +37,7 @@ type Location struct {
 // Locate finds the checkout that contains directory, or fails with ErrNoCheckout.
 func Locate(directory string) (_ *Location, err error) {
 	location := new(Location)
-	if location.directory, err = resolveDirectory(directory); err != nil {
+	if location.directory, err = localfs.ResolveDirectory(directory); err != nil {
 		// A command that needs no checkout must work in a deleted or unreadable directory.
 		return nil, fmt.Errorf("%w: %w", ErrNoCheckout, err)
 	}
@@ -69,22 +70,13 @@ func (c *Checkout) writeOrigin() error {
 	return c.root.WriteFile(originFile, encoded, 0o666)
 }
 
-// resolveDirectory returns the absolute path of directory, without symlinks.
-func resolveDirectory(directory string) (string, error) {
-	absolute, err := filepath.Abs(directory)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(absolute)
-}
-
 func findRoot(directory string) (string, error) {
-	start, err := resolveDirectory(directory)
+	start, err := localfs.ResolveDirectory(directory)
 	if err != nil {
 		return "", err
 	}
 	for candidate := start; ; candidate = filepath.Dir(candidate) {
-		if _, err := os.Lstat(filepath.Join(candidate, stateFile)); err == nil {
+		if _, err := os.Lstat(filepath.Join(candidate, statedb.Path)); err == nil {
 			return candidate, nil
 		}
 		if candidate == filepath.Dir(candidate) {

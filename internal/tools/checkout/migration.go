@@ -4,10 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
-	"io/fs"
-	"path"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
@@ -17,17 +14,6 @@ import (
 
 const reasonPartialFile = "an interrupted sync left it incomplete, or it was shortened afterwards"
 
-// migrateFromVersion1 renames the displaced files. It can be repeated after a kill.
-func (c *Checkout) migrateFromVersion1() error {
-	displacedPaths, err := fs.Glob(c.root.FS(), displacedDirectory+"/*/*")
-	for _, displacedPath := range displacedPaths {
-		if name, ok := parseDisplacedName(path.Base(displacedPath)); ok && err == nil {
-			err = c.root.Rename(displacedPath, path.Join(path.Dir(displacedPath), name.String()))
-		}
-	}
-	return err
-}
-
 // migrateFromVersion2 verifies the records and gives them a checksum. It drops the signatures, which were taken regardless of writers.
 func (c *Checkout) migrateFromVersion2(state *transaction) error {
 	state.FormatVersion, state.LacksIntents = stateFormatVersion, state.SyncTarget != nil
@@ -36,7 +22,7 @@ func (c *Checkout) migrateFromVersion2(state *transaction) error {
 	for path, encoded := range state.readBucket(recordsBucket) {
 		base, err := decodeRecord([]byte(encoded))
 		if err != nil {
-			return c.newDamageError(err)
+			return c.database.NewDamageError(err)
 		}
 		digest, base.signature = digest.Add(base.computeDigestTerm(path)), signature{}
 		if err := state.setRecord(path, base.fileState, &base); err != nil {
@@ -44,7 +30,7 @@ func (c *Checkout) migrateFromVersion2(state *transaction) error {
 		}
 	}
 	if digest != state.RecordsDigest {
-		return c.newDamageError("its records do not have their digest")
+		return c.database.NewDamageError("its records do not have their digest")
 	}
 	for path, kind := range state.readBucket(conflictsBucket) {
 		if err := c.migrateConflict(state, path, ConflictKind(kind)); err != nil {
@@ -54,21 +40,15 @@ func (c *Checkout) migrateFromVersion2(state *transaction) error {
 	return errors.Join(migrateWithheldPaths(state), c.rebuildInstallLog(state))
 }
 
-// rebuildInstallLog logs each intent whose replaced file is in displacedDirectory, which is the last step of a replacement.
+// rebuildInstallLog logs each intent whose replaced file has been displaced, which is the last step of a replacement.
 func (c *Checkout) rebuildInstallLog(state *transaction) error {
-	displacedPaths, err := fs.Glob(c.root.FS(), displacedDirectory+"/*/*")
-	isDisplaced := map[string]bool{}
-	for _, displacedPath := range displacedPaths {
-		name, _ := parseDisplacedName(path.Base(displacedPath))
-		name.id = ""
-		isDisplaced[name.String()] = true
-	}
+	isDisplaced, err := c.displaced.LoadIndex()
 	for path, encoded := range state.readBucket(stagedBucket) {
 		var committed intent
 		if err := codec.Decode([]byte(encoded), &committed); err != nil {
-			return c.newDamageError(err)
+			return c.database.NewDamageError(err)
 		}
-		if isDisplaced[displacedName{hex.EncodeToString(committed.replaced.sha256[:]), "", path}.String()] {
+		if isDisplaced(path, committed.replaced.sha256) {
 			c.logInstallation(&committed.replacement)
 		}
 	}
@@ -197,7 +177,7 @@ func (r *syncRun) preservePartialFile(ctx context.Context, target *client.Entry,
 	} else if err != nil || found == nil || !isPartialWrite(found, stored.Content) {
 		return err
 	}
-	return r.preserveFile(target.Path, target.Path, preservedDirectory+"/"+rand.Text(), reasonPartialFile)
+	return r.displaced.PreserveFile(target.Path, target.Path, rand.Text(), reasonPartialFile)
 }
 
 // isPartialWrite reports whether an interrupted write of content can leave found.

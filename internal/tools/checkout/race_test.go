@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/displaced"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -47,8 +48,8 @@ func (f *raceFixture) writeContent(content string) {
 	require.NoError(f.t, f.root.WriteFile(racedPath, []byte(content), 0o666))
 }
 
-func (f *raceFixture) listWarnings() []Omission {
-	warnings, err := f.listUnreportedFiles()
+func (f *raceFixture) listWarnings() []displaced.Warning {
+	warnings, err := f.displaced.ListUnreportedFiles()
 	require.NoError(f.t, err)
 	return warnings
 }
@@ -56,7 +57,7 @@ func (f *raceFixture) listWarnings() []Omission {
 // requireContents compares the file at racedPath, followed by the preserved files.
 func (f *raceFixture) requireContents(expected ...string) {
 	f.t.Helper()
-	preserved, err := filepath.Glob(filepath.Join(f.root.Name(), preservedDirectory, "*"))
+	preserved, err := filepath.Glob(filepath.Join(f.root.Name(), ".cutlog/preserved", "*"))
 	require.NoError(f.t, err)
 	require.Len(f.t, f.listWarnings(), len(preserved))
 	var actual []string
@@ -248,4 +249,10 @@ func TestPruningNeverRemovesAFile(t *testing.T) {
 		t.Skip("the file system has no atomic exchange")
 	}
 	runConcurrently(t, exchangeFiles, func() { require.False(t, removeEmptyDirectory(f.root, "directory")) })
+}
+
+func (f *raceFixture) listDisplacedFiles() []string {
+	paths, err := filepath.Glob(filepath.Join(f.root.Name(), ".cutlog/displaced", "*", "*"))
+	require.NoError(f.t, err)
+	return paths
 }

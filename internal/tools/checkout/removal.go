@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/civet-labs/cutlog/internal/tools/checkout/displaced"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -50,7 +51,7 @@ func (r *syncRun) restoreRemovedFile(path string) error {
 	if removed, err := inspectFile(r.root, removalPath, &record{}); err == nil && !removed.isAbsent() && removed.fileState == base.fileState {
 		return r.retireFile(path, removalPath, base.fileState)
 	}
-	return r.preserveFile(path, removalPath, preservedDirectory+"/"+rand.Text(), reasonWrittenTwice)
+	return r.displaced.PreserveFile(path, removalPath, rand.Text(), reasonWrittenTwice)
 }
 
 // recoverRemovedFiles undoes the removals that an interrupted sync had not checked.
@@ -65,4 +66,43 @@ func (r *syncRun) recoverRemovedFiles(updates []update) error {
 		}
 	}
 	return nil
+}
+
+// inspectDisplacedFile returns the file that has just moved from the tree to currentPath, and
+// the reason to move it back, which is "" if it has the state expected and no known writer.
+func (r *syncRun) inspectDisplacedFile(currentPath string, expected fileState) (found localFile, blockReason string, err error) {
+	hasWriter := false
+	if info, err := r.root.Lstat(currentPath); err == nil && info.Mode().IsRegular() {
+		hasWriter, _ = localfs.IsOpenForWriting(r.root, currentPath) // the sweep covers a file for which this fails
+	}
+	found, err = inspectFile(r.root, currentPath, &record{})
+	if hasWriter {
+		blockReason = reasonOpenForWriting
+	} else if found.fileState != expected {
+		blockReason = reasonConcurrentEdit
+	}
+	return found, blockReason, err
+}
+
+// retireFile disposes of the former file of path, which is at currentPath and had the state expected.
+func (r *syncRun) retireFile(path, currentPath string, expected fileState) error {
+	if !expected.isRegular() {
+		return r.root.Remove(currentPath)
+	}
+	return r.displaced.RetireFile(path, currentPath, expected.sha256)
+}
+
+// SweepDisplacedFiles disposes of every displaced file whose grace period has ended.
+func (c *Checkout) SweepDisplacedFiles() error { return c.displaced.SweepAll() }
+
+// ListPreservedFiles describes the local versions that are in the state directory until the user deletes them.
+func (c *Checkout) ListPreservedFiles() ([]Omission, error) {
+	return convertWarnings(c.displaced.ListPreservedFiles())
+}
+
+func convertWarnings(warnings []displaced.Warning, err error) (omissions []Omission, _ error) {
+	for _, warning := range warnings {
+		omissions = append(omissions, Omission(warning))
+	}
+	return omissions, err
 }

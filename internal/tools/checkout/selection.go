@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // isSelected reports whether path is at or below one of selection.
@@ -58,10 +59,7 @@ func (c *Checkout) checkPathsAreKnown(paths []string, changes *LocalChanges) err
 	})
 }
 
-func (c *Checkout) hasPath(path string) bool {
-	_, err := c.root.Lstat(path)
-	return err == nil
-}
+func (c *Checkout) hasPath(path string) bool { return localfs.HasPath(c.root, path) }
 
 func (c *Checkout) newUnknownPathError(path string, skipped []Omission) error {
 	if !c.hasPath(path) {

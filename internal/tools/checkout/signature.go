@@ -2,7 +2,6 @@ package checkout
 
 import (
 	"io/fs"
-	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -16,8 +15,7 @@ type signature struct {
 }
 
 func computeSignature(info fs.FileInfo) signature {
-	status := info.Sys().(*syscall.Stat_t)
-	return signature{localfs.GetInode(info), uint64(info.Size()), uint64(info.ModTime().UnixNano()), uint64(getChangeTime(status).Nano())}
+	return signature{localfs.GetInode(info), uint64(info.Size()), uint64(info.ModTime().UnixNano()), localfs.GetChangeTime(info)}
 }
 
 // discardIfRacy returns the zero signature unless the file system's clock, read

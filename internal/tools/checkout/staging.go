@@ -40,9 +40,7 @@ type replacement struct {
 
 func (p *replacement) isExchange() bool { return p.staged.hasContent() && p.replaced.hasContent() }
 
-func (p *replacement) getPreservedPath() string {
-	return preservedDirectory + "/" + path.Base(p.stagedPath)
-}
+func (p *replacement) getPreservedName() string { return path.Base(p.stagedPath) }
 
 type intent struct {
 	replacement
@@ -173,7 +171,7 @@ func (r *syncRun) finishReplacement(cursor *localfs.Cursor, path string, pending
 	case err != nil:
 		return "", err
 	case found.info == nil:
-		if _, err := r.root.Lstat(pending.getPreservedPath()); localfs.IsAbsent(err) {
+		if !r.displaced.IsPreserved(pending.getPreservedName()) {
 			return reasonStagedFileMissing, nil
 		}
 		return reasonConcurrentEdit, nil
@@ -197,12 +195,12 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 		return err
 	}
 	if found.fileState == pending.staged {
-		if displacedPath, err := r.createDisplacedPath(path, pending.staged); err != nil ||
+		if displacedPath, err := r.displaced.CreatePath(path, pending.staged.sha256); err != nil ||
 			r.root.Link(pending.stagedPath, displacedPath) == nil {
 			return err
 		}
 	}
-	return r.preserveFile(path, pending.stagedPath, pending.getPreservedPath(), reasonWrittenTwice)
+	return r.displaced.PreserveFile(path, pending.stagedPath, pending.getPreservedName(), reasonWrittenTwice)
 }
 
 // logInstallation ignores errors, and does not flush: without the line, a recovery compares contents.

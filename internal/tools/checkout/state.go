@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"syscall"
 
 	"go.etcd.io/bbolt"
 
@@ -141,20 +139,19 @@ func (c *Checkout) newTransaction(tx *bbolt.Tx) *transaction {
 }
 
 func (c *Checkout) viewState(read func(*transaction) error) error {
-	return c.runTransaction(c.database.View, func(tx *bbolt.Tx) error { return read(c.newTransaction(tx)) })
+	return c.database.View(func(tx *bbolt.Tx) error { return read(c.newTransaction(tx)) })
 }
 
 // updateState runs write as one atomic, flushed transaction.
 func (c *Checkout) updateState(write func(*transaction) error) error {
-	var state *transaction
-	var transactionID int
-	err := c.runTransaction(c.database.Update, func(tx *bbolt.Tx) error {
+	return c.database.Update(c.metadata.Agent, func(tx *bbolt.Tx) error {
 		for _, name := range allBuckets {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 				return err
 			}
 		}
-		state, transactionID = c.newTransaction(tx), tx.ID()
+		state := c.newTransaction(tx)
+		tx.OnCommit(func() { c.metadata = state.metadata })
 		state.records.FillPercent = 0.9 // most insertions are in key order
 		if err := write(state); err != nil {
 			return err
@@ -168,13 +165,6 @@ func (c *Checkout) updateState(write func(*transaction) error) error {
 		}
 		return tx.Bucket(metadataBucket).Put(checksumKey, computeStateChecksum(tx))
 	})
-	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
-		return fmt.Errorf("update %s: %w", stateFile, err)
-	} else if err != nil {
-		return err
-	}
-	c.metadata = state.metadata
-	return c.recordGeneration(transactionID)
 }
 
 // decodeRecord returns the zero record for nil.

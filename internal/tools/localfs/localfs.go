@@ -13,6 +13,7 @@ import (
 	"iter"
 	"os"
 	"path"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -49,6 +50,21 @@ func JoinPath(directory, name string) string {
 
 // GetParentPath returns "" for a child of the root.
 func GetParentPath(path string) string { return path[:max(strings.LastIndexByte(path, '/'), 0)] }
+
+// ResolveDirectory returns the absolute path of directory, without symlinks.
+func ResolveDirectory(directory string) (string, error) {
+	absolute, err := filepath.Abs(directory)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolute)
+}
+
+// HasPath does not follow a symlink at path.
+func HasPath(root *os.Root, path string) bool {
+	_, err := root.Lstat(path)
+	return err == nil
+}
 
 // IsDirectory does not follow a symlink at path.
 func IsDirectory(root *os.Root, path string) bool {

@@ -1,4 +1,4 @@
-package checkout
+package statedb
 
 import (
 	"crypto/sha256"
@@ -15,69 +15,69 @@ import (
 )
 
 // stampFile exists if the root has accepted generationAttribute. It holds the root's identity, and the inode and timestamps
-// of stateFile after its last commit. It is consulted only without the attribute, because chmod and a killed commit outdate it.
+// of Path after its last commit. It is consulted only without the attribute, because chmod and a killed commit outdate it.
 const stampFile = localfs.StateDirectory + "/stamp"
 
-func (c *Checkout) formatRootIdentity() (string, error) {
-	root, rootErr := resolveDirectory(c.root.Name())
-	info, err := c.root.Lstat(".")
+func (d *Database) formatRootIdentity() (string, error) {
+	root, rootErr := localfs.ResolveDirectory(d.root.Name())
+	info, err := d.root.Lstat(".")
 	if err := errors.Join(rootErr, err); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%d %d %x\n", localfs.GetInode(info), localfs.GetBirthTime(c.root, "."), localfs.GetFileHandle(root)), nil
+	return fmt.Sprintf("%d %d %x\n", localfs.GetInode(info), localfs.GetBirthTime(d.root, "."), localfs.GetFileHandle(root)), nil
 }
 
 // formatStamp returns the two lines of stampFile.
-func (c *Checkout) formatStamp() (rootLine, stateLine string, _ error) {
-	rootLine, rootErr := c.formatRootIdentity()
-	info, err := c.root.Stat(stateFile)
+func (d *Database) formatStamp() (rootLine, stateLine string, _ error) {
+	rootLine, rootErr := d.formatRootIdentity()
+	info, err := d.root.Stat(Path)
 	if err := errors.Join(rootErr, err); err != nil {
 		return "", "", err
 	}
-	state := computeSignature(info)
-	return rootLine, fmt.Sprintf("%016x %016x %016x\n", state.inode, state.modifiedNanoseconds, state.changedNanoseconds), nil
+	stateLine = fmt.Sprintf("%016x %016x %016x\n", localfs.GetInode(info), uint64(info.ModTime().UnixNano()), localfs.GetChangeTime(info))
+	return rootLine, stateLine, nil
 }
 
-func (c *Checkout) writeStamp() error {
-	rootLine, stateLine, err := c.formatStamp()
+func (d *Database) writeStamp() error {
+	rootLine, stateLine, err := d.formatStamp()
 	if err != nil {
 		return err
-	} else if c.isStateReplaced {
+	} else if d.isStateReplaced {
 		stateLine = strings.Repeat("-", len(stateLine)) // later commits must not end the mismatch
 	}
-	return c.overwriteFile(stampFile, []byte(rootLine+stateLine))
+	return d.overwriteFile(stampFile, []byte(rootLine+stateLine))
 }
 
-// isStampOutdated reports whether stampFile was written in this root, for another stateFile. A copy of the whole checkout has another root.
-func (c *Checkout) isStampOutdated() bool {
-	content, _ := c.root.ReadFile(stampFile)
-	rootLine, stateLine, err := c.formatStamp()
+// isStampOutdated reports whether stampFile was written in this root, for another Path. A copy of the whole checkout has another root.
+func (d *Database) isStampOutdated() bool {
+	content, _ := d.root.ReadFile(stampFile)
+	rootLine, stateLine, err := d.formatStamp()
 	recordedLine, isSameRoot := strings.CutPrefix(string(content), rootLine)
 	return err == nil && isSameRoot && !strings.HasPrefix(recordedLine, stateLine)
 }
 
 // locateGenerationCopy returns the file that replaces generationAttribute on a file system without extended
 // attributes, and its first line. That identifies the root, because a later directory can have the same path.
-func (c *Checkout) locateGenerationCopy() (path, header string, _ error) {
+func (d *Database) locateGenerationCopy() (path, header string, _ error) {
 	cacheDirectory, cacheErr := contentcache.GetDefaultDirectory()
-	root, rootErr := resolveDirectory(c.root.Name())
-	header, err := c.formatRootIdentity()
+	root, rootErr := localfs.ResolveDirectory(d.root.Name())
+	header, err := d.formatRootIdentity()
 	if err := errors.Join(cacheErr, rootErr, err); err != nil {
 		return "", "", err
 	}
 	return fmt.Sprintf("%s/generations/%x", cacheDirectory, sha256.Sum256([]byte(root))), header, nil
 }
 
-func (c *Checkout) writeGenerationCopy(generation string) error {
-	err := unix.Setxattr(c.root.Name(), generationAttribute, []byte(generation), 0)
-	if err == nil && c.writeStamp() == nil {
+func (d *Database) writeGenerationCopy(generation string) error {
+	err := unix.Setxattr(d.root.Name(), generationAttribute, []byte(generation), 0)
+	if err == nil && d.writeStamp() == nil {
 		return nil
 	}
-	_ = c.root.Remove(stampFile) // it is outdated, or absent
+	_ = d.root.Remove(stampFile) // it is outdated, or absent
 	if !errors.Is(err, errors.ErrUnsupported) {
 		return err
 	}
-	path, header, err := c.locateGenerationCopy()
+	path, header, err := d.locateGenerationCopy()
 	if err != nil {
 		return err
 	}
@@ -85,12 +85,12 @@ func (c *Checkout) writeGenerationCopy(generation string) error {
 }
 
 // readGenerationCopy returns "" if there is none.
-func (c *Checkout) readGenerationCopy() string {
+func (d *Database) readGenerationCopy() string {
 	var attribute [64]byte
-	if length, err := unix.Getxattr(c.root.Name(), generationAttribute, attribute[:]); err == nil {
+	if length, err := unix.Getxattr(d.root.Name(), generationAttribute, attribute[:]); err == nil {
 		return string(attribute[:length])
 	}
-	if path, header, err := c.locateGenerationCopy(); err == nil {
+	if path, header, err := d.locateGenerationCopy(); err == nil {
 		content, _ := os.ReadFile(path)
 		if generation, hasHeader := strings.CutPrefix(string(content), header); hasHeader {
 			return generation

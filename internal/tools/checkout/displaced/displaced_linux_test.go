@@ -1,7 +1,6 @@
-package checkout
+package displaced
 
 import (
-	"fmt"
 	"os"
 	"path"
 	"runtime"
@@ -12,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/civet-labs/cutlog/internal/testutil/mounttest"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -19,7 +19,7 @@ func TestAnotherUsersDisplacedFileIsPreserved(t *testing.T) {
 	if os.Getuid() != 0 {
 		t.Skip("only root can give a file to another user")
 	}
-	f := newRaceFixture(t)
+	f := newFixture(t)
 	file := f.displaceAndOpenFile()
 	require.NoError(t, file.Chown(1, 1))
 	displacedPath := f.listDisplacedFiles()[0][len(f.root.Name())+1:]
@@ -34,30 +34,25 @@ func TestAnotherUsersDisplacedFileIsPreserved(t *testing.T) {
 
 	_, err := file.WriteString(" late")
 	require.NoError(t, err)
-	f.requireContents("new", "old late")
+	f.requirePreserved("old late")
 }
 
 func TestMappedFileOnOverlayFSIsKeptUntilItIsUnmapped(t *testing.T) {
-	mountPoint, options := t.TempDir(), fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), t.TempDir(), t.TempDir())
-	if err := unix.Mount("overlay", mountPoint, "overlay", 0, options); err != nil {
-		t.Skipf("cannot mount overlayfs: %v", err)
-	}
-	defer func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }()
-	t.Setenv("GOTMPDIR", mountPoint) // the parent of the subtest's TempDir
+	t.Setenv("GOTMPDIR", mounttest.MountOverlay(t, t.TempDir())) // the parent of the subtest's TempDir
 	t.Run("sweep", func(t *testing.T) {
-		f := newRaceFixture(t)
+		f := newFixture(t)
 		mapping := f.displaceAndMapFile()
 		f.sweepAfter(time.Hour)
 		copy(mapping, "own")
 		require.NoError(t, syscall.Munmap(mapping))
 		f.sweepAfter(time.Hour)
-		f.requireContents("new", "own")
+		f.requirePreserved("own")
 	})
 }
 
 // The sweep's own workers have displaced files open for reading.
 func TestOpenInodesOmitAReadOnlyDescriptor(t *testing.T) {
-	f := newRaceFixture(t)
+	f := newFixture(t)
 	require.NoError(t, f.displaceAndOpenFile().Close())
 	file, err := os.Open(f.listDisplacedFiles()[0])
 	require.NoError(t, err)

@@ -1,4 +1,4 @@
-package checkout
+package displaced
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (f *raceFixture) sweepWithoutProcesses() (err error) {
+func (f *fixture) sweepWithoutProcesses() (err error) {
 	listNoInodes := func() (map[uint64]bool, error) { return nil, nil }
 	for _, displacedPath := range f.listDisplacedFiles() {
 		displacedPath = displacedPath[len(f.root.Name())+1:]
@@ -21,12 +21,12 @@ func (f *raceFixture) sweepWithoutProcesses() (err error) {
 }
 
 // sweepWithRemoteWriter returns a descriptor of the displaced file that the first sweep could not see, like one on another machine.
-func (f *raceFixture) sweepWithRemoteWriter() *os.File {
+func (f *fixture) sweepWithRemoteWriter() *os.File {
 	var status unix.Statfs_t
 	if require.NoError(f.t, unix.Statfs(f.root.Name(), &status)); status.Type == unix.OVERLAYFS_SUPER_MAGIC {
 		f.t.Skip("the reference probe of overlayfs sees every writer")
 	}
-	require.NoError(f.t, f.root.Chtimes(racedPath, time.Unix(1, 0), time.Unix(1, 0))) // the grace period has passed since the last write
+	require.NoError(f.t, f.root.Chtimes(treePath, time.Unix(1, 0), time.Unix(1, 0))) // the grace period has passed since the last write
 	file := f.displaceAndOpenFile()
 	f.lacksLeases = true
 	require.NoError(f.t, f.sweepWithoutProcesses())
@@ -34,40 +34,40 @@ func (f *raceFixture) sweepWithRemoteWriter() *os.File {
 }
 
 func TestWriteOfAnotherMachineAfterTheGracePeriodIsPreserved(t *testing.T) {
-	for _, sweep := range []func(*raceFixture){
-		func(f *raceFixture) { require.NoError(t, f.SweepDisplacedFiles()) },
-		func(f *raceFixture) { f.sweepAfter(2 * uneditedRetention) },
+	for _, sweep := range []func(*fixture){
+		func(f *fixture) { require.NoError(t, f.SweepAll()) },
+		func(f *fixture) { f.sweepAfter(2 * uneditedRetention) },
 	} {
-		f := newRaceFixture(t)
+		f := newFixture(t)
 		file := f.sweepWithRemoteWriter()
-		require.NoError(t, f.SweepDisplacedFiles())
-		f.requireContents("new")
+		require.NoError(t, f.SweepAll())
+		f.requirePreserved()
 		_, err := file.WriteString(" late")
 		require.NoError(t, errors.Join(err, file.Close()))
 		sweep(f)
-		f.requireContents("new", "old late")
-		require.Equal(t, racedPath, f.listWarnings()[0].Path)
+		f.requirePreserved("old late")
+		require.Equal(t, treePath, f.listWarnings()[0].Path)
 	}
 }
 
 func TestUneditedRetainedFileIsDeletedAfterTheRetentionPeriod(t *testing.T) {
-	f := newRaceFixture(t)
+	f := newFixture(t)
 	require.NoError(t, f.sweepWithRemoteWriter().Close())
 	for index, delay := range []time.Duration{uneditedRetention - time.Hour, uneditedRetention + 2*time.Hour} {
 		f.sweepAfter(delay)
 		directories, err := f.listDirectory(".cutlog/retained")
 		require.NoError(t, err)
 		require.Len(t, directories, 1-index)
-		f.requireContents("new")
+		f.requirePreserved()
 	}
 }
 
 func TestWriteOfAnotherMachineAfterTheRetentionIsNotPreserved(t *testing.T) {
-	f := newRaceFixture(t)
+	f := newFixture(t)
 	// A second link keeps the inode without a descriptor on this machine.
-	require.NoError(t, errors.Join(f.root.Link(racedPath, "remote"), f.sweepWithRemoteWriter().Close()))
+	require.NoError(t, errors.Join(f.root.Link(treePath, "remote"), f.sweepWithRemoteWriter().Close()))
 	f.sweepAfter(2 * uneditedRetention)
-	require.NoError(t, errors.Join(f.root.WriteFile("remote", []byte("late"), 0o666), f.SweepDisplacedFiles()))
+	require.NoError(t, errors.Join(f.root.WriteFile("remote", []byte("late"), 0o666), f.SweepAll()))
 	require.Empty(t, f.listWarnings())
-	f.requireContents("new")
+	f.requirePreserved()
 }

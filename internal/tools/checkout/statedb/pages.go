@@ -1,4 +1,4 @@
-package checkout
+package statedb
 
 import (
 	"bytes"
@@ -31,20 +31,20 @@ func (p page) getUint64(offset int) int { return int(binary.NativeEndian.Uint64(
 // pageVerifier checks what the checksums of the entries do not cover: the links between pages, the
 // keys of branch pages, and the free list. bbolt, including Tx.Check, follows a cycle until memory runs out.
 type pageVerifier struct {
-	*Checkout
+	*Database
 	file      *os.File
 	pageBytes int
 	isUsed    []bool
 }
 
-func (c *Checkout) verifyPages(tx *bbolt.Tx) error {
-	file, err := c.root.Open(stateFile)
+func (d *Database) verifyPages(tx *bbolt.Tx) error {
+	file, err := d.root.Open(Path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	pageBytes := tx.DB().Info().PageSize
-	verifier, meta := pageVerifier{c, file, pageBytes, make([]bool, int(tx.Size())/pageBytes)}, make(page, pageBytes)
+	verifier, meta := pageVerifier{d, file, pageBytes, make([]bool, int(tx.Size())/pageBytes)}, make(page, pageBytes)
 	if _, err := file.ReadAt(meta, int64(tx.ID()%2*pageBytes)); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (c *Checkout) verifyPages(tx *bbolt.Tx) error {
 }
 
 func (v *pageVerifier) newPageError(id int) error {
-	return v.newDamageError(fmt.Sprintf("page %d is invalid", id))
+	return v.NewDamageError(fmt.Sprintf("page %d is invalid", id))
 }
 
 func (v *pageVerifier) markUsed(firstID, count int) error {

@@ -1,4 +1,4 @@
-package checkout
+package displaced
 
 import (
 	"crypto/sha256"
@@ -10,15 +10,15 @@ import (
 )
 
 func TestOnlyUneditedPreservedFilesExpire(t *testing.T) {
-	f := newRaceFixture(t)
+	f := newFixture(t)
 	for _, content := range []string{"old", "edited"} {
 		f.writeContent(content)
-		preservedPath := fmt.Sprintf("%s/%s-%x", preservedDirectory, content, sha256.Sum256([]byte("old")))
-		require.NoError(t, f.preserveFile(content, racedPath, preservedPath, reasonOtherOwner))
+		name := fmt.Sprintf("%s-%x", content, sha256.Sum256([]byte("old")))
+		require.NoError(t, f.PreserveFile(content, treePath, name, reasonOtherOwner))
 	}
 	require.NoError(t, f.MarkPreservedFilesReported())
-	listFilesAfter := func(delay time.Duration) []Omission {
-		require.NoError(t, f.prunePreservedFiles(time.Now().Add(delay)))
+	listFilesAfter := func(delay time.Duration) []Warning {
+		require.NoError(t, f.PrunePreservedFiles(time.Now().Add(delay)))
 		preserved, err := f.ListPreservedFiles()
 		require.NoError(t, err)
 		return preserved

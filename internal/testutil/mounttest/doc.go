@@ -1,0 +1,2 @@
+// Package mounttest mounts file systems for the tests of Linux.
+package mounttest

@@ -1,0 +1,89 @@
+package checkout
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"go.etcd.io/bbolt"
+
+	"github.com/civet-labs/cutlog/internal/tools/checkout/displaced"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+func openDatabase(directory string) (*Checkout, error) {
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return nil, err
+	}
+	database, err := statedb.Open(root, func() bool {
+		hasNoFile, err := isEmpty(root)
+		return err == nil && hasNoFile && !localfs.HasPath(root, originFile)
+	})
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &Checkout{root: root, database: database, displaced: displaced.New(root)}, nil
+}
+
+// isEmpty reports whether the checkout at root holds nothing but its state directory.
+func isEmpty(root *os.Root) (bool, error) {
+	names, err := localfs.ListNames(root)
+	return len(names) == 1, err
+}
+
+func (c *Checkout) loadMetadata() error {
+	err := c.database.View(func(tx *bbolt.Tx) error {
+		bucket := tx.Bucket(metadataBucket)
+		if bucket == nil {
+			// The metadata is committed before the first file is written.
+			if hasNoFile, err := isEmpty(c.root); err == nil && !hasNoFile {
+				return c.database.NewDamageError("it is empty")
+			}
+			return errNoMetadata
+		}
+		err := json.Unmarshal(bucket.Get(metadataKey), &c.metadata)
+		if version := c.metadata.FormatVersion; version > stateFormatVersion {
+			return fmt.Errorf("the checkout's state has format version %d, expected at most %d", version, stateFormatVersion)
+		} else if err != nil || version < 1 {
+			return c.database.NewDamageError("its metadata is invalid")
+		}
+		// A checksum beside an older version means that the version is damaged.
+		if c.metadata.FormatVersion >= 3 || bucket.Get(checksumKey) != nil {
+			if err := c.verifyState(tx); err != nil {
+				return err
+			}
+		}
+		return c.database.VerifyGeneration(c.metadata.Agent, tx.ID())
+	})
+	if err == nil && c.metadata.FormatVersion == 1 {
+		err = c.displaced.MigrateFromVersion1()
+	}
+	if err == nil && c.metadata.FormatVersion < 3 {
+		err = c.updateState(c.migrateFromVersion2)
+	}
+	if err == nil && c.metadata.FormatVersion == 3 {
+		err = c.updateState(migrateFromVersion3)
+	}
+	return err
+}
+
+// acceptMatchingState trusts a replaced state directory if changes, of the whole checkout, show that it describes the files.
+func (c *Checkout) acceptMatchingState(changes *LocalChanges) error {
+	if !c.database.IsReplaced() || len(changes.Files) > 0 {
+		return nil
+	}
+	c.database.AcceptReplacement()
+	return c.updateState(func(*transaction) error { return nil })
+}
+
+// checkStateIsOwn refuses edits that may only be the difference between the files and the state of another time or checkout.
+func (c *Checkout) checkStateIsOwn(changes *LocalChanges) error {
+	if !c.database.IsReplaced() || len(changes.Files) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s was replaced by an older copy or that of another checkout; if `cutlog changes` lists only your own edits, "+
+		"delete %s, and otherwise `cutlog restore` or delete the other files first", localfs.StateDirectory, statedb.GenerationFile)
+}

@@ -1,5 +1,0 @@
-package checkout
-
-import "syscall"
-
-func getChangeTime(status *syscall.Stat_t) *syscall.Timespec { return &status.Ctim }
