@@ -13,6 +13,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/server/archive"
+	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -177,4 +178,28 @@ func TestMistakenArchivesAreRefused(t *testing.T) {
 	requireFailure(t, runFailingDev(t, owner.Directory, "--archive", "none"), "the cluster has an archive")
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(owner.Directory)))
 	requireFailure(t, runFailingDev(t, copyDirectory), "two clusters cannot share the archive")
+}
+
+func TestUnusableServicesAreRefusedBeforeAnythingDependsOnThem(t *testing.T) {
+	t.Parallel()
+	webServer := &buckettest.S3{Intercept: func(writer http.ResponseWriter, _ *http.Request) bool {
+		fmt.Fprint(writer, "<html><body>Welcome</body></html>")
+		return true
+	}}
+	c, usableURL := testcluster.Start(t, "--sequencers", "1"), new(buckettest.S3).Start(t)
+	for address, expected := range map[string]string{
+		(&buckettest.S3{IgnoresConditions: true}).Start(t): "does not support conditional writes",
+		webServer.Start(t): "is not one of S3",
+		strings.Replace(usableURL, "cutlog", "missing", 1): "the bucket missing does not exist",
+	} {
+		requireFailure(t, runFailingDev(t, t.TempDir(), "--archive", address), expected)
+		requireFailure(t, c.Invoke(testcluster.Invocation{Arguments: []string{"cluster", "set-archive", address}}), expected)
+	}
+	c.Run("cluster", "set-archive", usableURL)
+	c.Run("put", "file", os.DevNull)
+	require.Equal(t, "1\n", c.Run("backup"))
+
+	directory := t.TempDir()
+	requireFailure(t, runFailingDev(t, directory, "--archive", usableURL), "belongs to another cluster")
+	require.NoDirExists(t, filepath.Join(directory, "sequencer-1"))
 }

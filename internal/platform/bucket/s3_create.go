@@ -1,0 +1,79 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// The probes' objects are never deleted, so concurrent probes cannot disturb each other.
+const conditionProbeKey, digestProbeKey = "probes/condition", "probes/digest"
+
+var errUnconditional = errors.New("the service does not support conditional writes (If-None-Match), " +
+	"so two clusters could overwrite each other's archive")
+
+// Create implements Bucket.
+func (s *S3) Create(ctx context.Context, key string, data []byte) error {
+	if err := s.probeConditions(ctx); err != nil {
+		return s.convertError("create", key, err)
+	}
+	digest := md5.Sum(data)
+	entityTag, err := s.putObject(ctx, key, data, digest)
+	// With some kinds of encryption the ETag is no MD5.
+	if err != nil || strings.EqualFold(entityTag, hex.EncodeToString(digest[:])) || s.probeDigests(ctx) {
+		return s.convertError("create", key, err)
+	}
+	stored := make([]byte, len(data))
+	if err := s.ReadAt(ctx, key, stored, 0); err != nil || bytes.Equal(stored, data) {
+		return err
+	}
+	return s.convertError("create", key, errors.New("the service stored other bytes than were sent"))
+}
+
+func (s *S3) putObject(ctx context.Context, key string, data []byte, digest [md5.Size]byte) (entityTag string, err error) {
+	// The signature covers Content-MD5, so a second hash of data would add nothing.
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	err = s.runRequest(ctx, len(data), func(ctx context.Context) error {
+		upload, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(data), int64(len(data)),
+			base64.StdEncoding.EncodeToString(digest[:]), "", options)
+		entityTag = upload.ETag
+		return err
+	})
+	return entityTag, err
+}
+
+// probeConditions returns nil once the service has refused to overwrite an object.
+func (s *S3) probeConditions(ctx context.Context) error {
+	for tryCount := 0; !s.checksConditions.Load(); tryCount++ {
+		data := []byte(conditionProbeKey)
+		_, err := s.putObject(ctx, conditionProbeKey, data, md5.Sum(data))
+		switch status := minio.ToErrorResponse(err).StatusCode; {
+		case status == http.StatusPreconditionFailed:
+			s.checksConditions.Store(true)
+		case status == http.StatusNotImplemented || err == nil && tryCount > 0:
+			return errUnconditional
+		case err != nil:
+			return err
+		}
+	}
+	return nil
+}
+
+// probeDigests reports whether the service refuses an upload that contradicts its Content-MD5. A success then confirms the bytes.
+func (s *S3) probeDigests(ctx context.Context) bool {
+	if !s.checksDigests.Load() {
+		_, err := s.putObject(ctx, digestProbeKey, []byte(digestProbeKey), md5.Sum(nil))
+		if minio.ToErrorResponse(err).Code == "BadDigest" {
+			s.checksDigests.Store(true)
+		}
+	}
+	return s.checksDigests.Load()
+}
