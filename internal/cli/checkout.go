@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"slices"
 
@@ -10,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
+	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
 
 func init() { registerCommand(groupDirectory, newCheckoutCommand) }
@@ -19,11 +19,11 @@ func newCheckoutCommand() *cobra.Command {
 		Use: "checkout DIRECTORY", Short: "Write the tree into a new directory", Args: cobra.ExactArgs(1),
 		Long: "Write the tree into a missing or empty directory, in which sync, changes and save then work.\n" +
 			"After an interruption, run the same command again.",
-		Example: "  cutlog checkout work\n  cutlog checkout build --at 9001 --prefix src --prefix third_party",
+		Example: "  cutlog checkout work\n  cutlog checkout build --at 9001 --prefix src --prefix go.mod",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	flags.verifiesOwnCheckout = true
-	prefixFlags := command.Flags().StringArray("prefix", nil, "check out only this `directory`; may be repeated")
+	prefixFlags := command.Flags().StringArray("prefix", nil, "check out only this `path`, a directory or a file; may be repeated")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		prefixes, err := resolvePaths(*prefixFlags)
 		if err != nil {
@@ -34,15 +34,8 @@ func newCheckoutCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		for _, prefix := range prefixes {
-			err := checkCheckoutPrefix(command.Context(), store, positions[0], prefix)
-			isNested := slices.ContainsFunc(prefixes, func(outer string) bool { return change.HasPrefix(prefix, outer) })
-			if isNested && errors.Is(err, client.ErrNotFound) {
-				err = warnAboutPath(command, err) // the outer prefix has whatever the user meant
-			}
-			if err != nil {
-				return err
-			}
+		if err := checkCheckoutPrefixes(command, store, positions[0], prefixes); err != nil {
+			return err
 		}
 		config, err := flags.getConfig()
 		if err != nil {
@@ -59,15 +52,24 @@ func newCheckoutCommand() *cobra.Command {
 	return command
 }
 
-// checkCheckoutPrefix also accepts a directory that was created after position, which a later sync brings.
-func checkCheckoutPrefix(ctx context.Context, store *client.Client, position uint64, prefix string) error {
-	snapshot := store.NewSnapshot(position)
-	if err := checkPathKind(ctx, snapshot, prefix, kindDirectory); !errors.Is(err, client.ErrNotFound) {
-		return err
+// checkCheckoutPrefixes also accepts a path that was created after position, which a later sync brings.
+func checkCheckoutPrefixes(command *cobra.Command, store *client.Client, position uint64, prefixes []string) error {
+	ctx := command.Context()
+	for _, prefix := range prefixes {
+		err := pathkind.Check(ctx, store.NewSnapshot(position), prefix, pathkind.Directory)
+		if errors.Is(err, client.ErrNotFound) {
+			var head client.Snapshot
+			if head, err = store.OpenSnapshot(ctx, ""); err == nil {
+				err = pathkind.Check(ctx, head, prefix, pathkind.Directory)
+			}
+		}
+		isNested := slices.ContainsFunc(prefixes, func(outer string) bool { return change.HasPrefix(prefix, outer) })
+		if isNested && errors.Is(err, client.ErrNotFound) {
+			err = warnAboutPath(command, err) // the outer prefix has whatever the user meant
+		}
+		if err != nil && !errors.Is(err, pathkind.ErrWrongKind) {
+			return err
+		}
 	}
-	head, err := store.OpenSnapshot(ctx, "")
-	if err != nil {
-		return err
-	}
-	return checkPathKind(ctx, head, prefix, kindDirectory)
+	return nil
 }

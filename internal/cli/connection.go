@@ -68,7 +68,7 @@ func adoptHistoryID(ctx context.Context, root string, config transport.ClientCon
 		return "", err
 	}
 	defer store.Close()
-	local, err := checkout.Open(root)
+	local, err := checkout.OpenForReading(root)
 	if err != nil {
 		return "", err
 	}

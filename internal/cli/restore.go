@@ -25,7 +25,7 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		local, err := flags.openCheckout()
+		local, err := flags.openCheckout(checkout.Open)
 		if err != nil {
 			return err
 		}

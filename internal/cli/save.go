@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,9 +33,12 @@ func newSaveCommand() *cobra.Command {
 		"also save the formerly ignored files at or below `path`, or the ignored file that it names; may be repeated")
 	command.Flags().BoolVar(&options.AllowDeletions, "allow-deletions", false,
 		"save the deletions that may be half of a move: beside an omitted path, of a submodule, or of a file that an ignore rule matches")
+	command.Flags().StringArrayVar(&options.AssertedPaths, "assert", nil,
+		"lose if a file at or below `path` has changed in the store since the checkout got it; may be repeated")
+	rebases := command.Flags().Bool("rebase", false, "if the save loses, sync and repeat it while it merges cleanly, until --timeout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		debug.SetGCPercent(scanGCPercent)
-		local, err := flags.openCheckout()
+		local, err := flags.openCheckout(checkout.Open)
 		if err != nil {
 			return err
 		}
@@ -43,10 +47,8 @@ func newSaveCommand() *cobra.Command {
 		if options.Agent, _, err = flags.selectAgentName(*agent, local.GetSettings().Agent); err != nil {
 			return err
 		}
-		for _, paths := range []*[]string{&options.Paths, &options.ResolvedPaths, &options.IncludedPaths} {
-			if *paths, err = resolvePaths(*paths); err != nil {
-				return err
-			}
+		if err := resolvePathLists(&options.Paths, &options.ResolvedPaths, &options.IncludedPaths, &options.AssertedPaths); err != nil {
+			return err
 		}
 		if err := sweepAndListPreserved(command, local); err != nil {
 			return err
@@ -56,15 +58,30 @@ func newSaveCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		ctx, cancel := context.WithTimeout(command.Context(), max(flags.timeout, defaultWriteTimeout))
-		defer cancel()
-		result, err := local.Save(ctx, store, options)
+		result, err := flags.saveCheckout(local, store, options, *rebases)
 		if err := releaseCheckout(local, err); err != nil {
 			return err
 		}
 		return printSaveResult(command, result, *flags.asJSON)
 	}
 	return command
+}
+
+func (f *storeFlags) saveCheckout(
+	local *checkout.Checkout, store *client.Client, options checkout.SaveOptions, rebases bool,
+) (*checkout.SaveResult, error) {
+	timeout := max(f.timeout, defaultWriteTimeout)
+	if rebases {
+		timeout += f.timeout // the last attempt gets the time of a single save
+	}
+	ctx, cancel := context.WithTimeout(f.command.Context(), timeout)
+	defer cancel()
+	if !rebases {
+		return local.Save(ctx, store, options)
+	}
+	cache := f.openOptionalCache()
+	defer cache.Close()
+	return local.SaveWithRebase(ctx, store, cache, options, time.Now().Add(f.timeout))
 }
 
 func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {

@@ -22,11 +22,17 @@ func newSyncCommand() *cobra.Command {
 		Use: "sync", Short: "Move the checkout to another position", Args: refuseArguments,
 		Long: "Move the checkout forwards or backwards, and merge local edits into the new files.\nThe exit code is 3 if an edit conflicts.\n" +
 			"A sync to an earlier position changes nothing, and exits with 1, if an edit would not survive the sync back.",
-		Example: "  cutlog sync\n  cutlog sync --at import",
+		Example: "  cutlog sync\n  cutlog sync --at import\n  cutlog sync --add go.mod --remove docs",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
+	var added, removed []string
+	command.Flags().StringArrayVar(&added, "add", nil, "also check out this `path`, a directory or a file; may be repeated")
+	command.Flags().StringArrayVar(&removed, "remove", nil, "drop the prefixes at or below `path`, and delete their files; may be repeated")
 	command.RunE = func(*cobra.Command, []string) error {
-		local, err := flags.openCheckout()
+		if err := resolvePathLists(&added, &removed); err != nil {
+			return err
+		}
+		local, err := flags.openCheckout(checkout.Open)
 		if err != nil {
 			return err
 		}
@@ -40,6 +46,12 @@ func newSyncCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
+		if err := checkCheckoutPrefixes(command, store, positions[0], added); err != nil {
+			return err
+		}
+		if err := local.ChangePrefixes(command.Context(), store, added, removed, positions[0]); err != nil {
+			return err
+		}
 		return flags.syncCheckout(local, store, positions[0])
 	}
 	return command
@@ -76,11 +88,17 @@ func openContentCache() (*contentcache.Cache, error) {
 	return contentcache.Open(directory, capacityBytes)
 }
 
-func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client, position uint64) error {
+// openOptionalCache returns nil, with a warning, if the content cache does not open.
+func (f *storeFlags) openOptionalCache() *contentcache.Cache {
 	cache, err := openContentCache()
 	if err != nil {
 		fmt.Fprintf(f.command.ErrOrStderr(), "cutlog: continuing without the content cache: %v\n", err)
 	}
+	return cache
+}
+
+func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client, position uint64) error {
+	cache := f.openOptionalCache()
 	defer cache.Close()
 	result, err := local.Sync(f.command.Context(), store, cache, position)
 	if err := releaseCheckout(local, err); err != nil {

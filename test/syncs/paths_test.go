@@ -55,7 +55,7 @@ func TestArgumentWithoutEffectIsReported(t *testing.T) {
 		},
 		{
 			"revert --agent typo --since 0", "revert --agent setup --since 1",
-			"archive nosuch -o UNUSED", "archive src/a", "checkout UNUSED --prefix nosuch", "checkout UNUSED --prefix src --prefix src/a",
+			"archive nosuch -o UNUSED", "archive src/a", "checkout UNUSED --prefix nosuch", "sync --add nosuch",
 			"log --from nosuch --to 0", "restore src/a nosuch", "restore a.o", "save a.o", "save src/a nosuch", "save --resolved nosuch",
 			"save src/a --resolved src/b", "save --include nosuch",
 		},

@@ -41,6 +41,10 @@ func formatSaveArguments(options SaveOptions) string {
 	}
 	addPaths("--include ", options.IncludedPaths)
 	addPaths("--resolved ", options.ResolvedPaths)
+	addPaths("--assert ", options.AssertedPaths)
+	if options.rebases {
+		words = append(words, "--rebase")
+	}
 	if options.AllowDeletions {
 		words = append(words, "--allow-deletions")
 	}
@@ -55,4 +59,16 @@ func formatSaveArguments(options SaveOptions) string {
 	}
 	addPaths("", options.Paths)
 	return strings.Join(words, " ")
+}
+
+// formatPathList returns an indented line for each of the first paths.
+func formatPathList(paths []string) string {
+	var list strings.Builder
+	for _, path := range paths[:min(len(paths), maxAdvisedPaths)] {
+		fmt.Fprintf(&list, "\n  %s", gitformat.QuotePath(path))
+	}
+	if len(paths) > maxAdvisedPaths {
+		fmt.Fprintf(&list, "\n  and %d more", len(paths)-maxAdvisedPaths)
+	}
+	return list.String()
 }

@@ -86,7 +86,7 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 	defer func() { err = errors.Join(err, r.discardUnusedStagedFiles()) }()
 	changed := slices.DeleteFunc(slices.Concat(deletions, writes), (*update).keepsState)
 	// The batch after a full one may have writes.
-	if len(updates) == maxBatchPaths || len(changed) > len(deletions) {
+	if len(updates) >= maxBatchPaths || len(changed) > len(deletions) {
 		if err := r.checkFileCreation(); err != nil {
 			return err
 		}

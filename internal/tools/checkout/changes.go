@@ -54,11 +54,18 @@ func (c *Checkout) ListChanges(ctx context.Context) (*LocalChanges, error) {
 	return c.scanPaths(ctx, nil, nil)
 }
 
+func (c *Checkout) checkSyncIsFinished() error {
+	if target := c.metadata.SyncTarget; target != nil {
+		return fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync`, "+
+			"or choose a position, as in `cutlog sync --at %d`", target.Position, c.GetPosition())
+	}
+	return nil
+}
+
 // scanPaths is ListChanges with the scanner's selectedPaths and includedPaths.
 func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths []string) (*LocalChanges, error) {
-	if target := c.metadata.SyncTarget; target != nil {
-		return nil, fmt.Errorf("the sync to position %d was interrupted; finish it with `cutlog sync`, "+
-			"or choose a position, as in `cutlog sync --at %d`", target.Position, c.GetPosition())
+	if err := c.checkSyncIsFinished(); err != nil {
+		return nil, err
 	}
 	// An interrupted command may have changed the rules already.
 	if _, err := c.withholdExposedPaths(); err != nil {

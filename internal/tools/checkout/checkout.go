@@ -11,10 +11,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
@@ -42,7 +44,7 @@ type Settings struct {
 	HistoryID string
 	// Agent saves by default. If it is empty, Create generates a unique name.
 	Agent string
-	// Prefixes limit the checkout to these directories. None means the whole tree.
+	// Prefixes limit the checkout to these files and directories. None means the whole tree.
 	Prefixes []string
 }
 
@@ -58,7 +60,7 @@ func Create(directory string, settings Settings) (*Checkout, error) {
 			return nil, err
 		}
 	}
-	checkout, err := openDatabase(directory)
+	checkout, err := openDatabase(directory, openSharedDatabase)
 	if err != nil {
 		return nil, err
 	}
@@ -95,9 +97,7 @@ func buildInitialMetadata(settings Settings) (metadata, error) {
 	agent := cmp.Or(settings.Agent, "checkout-"+strings.ToLower(rand.Text()[:12]))
 	initial := metadata{FormatVersion: stateFormatVersion, Servers: settings.Servers, Agent: agent}
 	prefixes, err := normalizePrefixes(settings.Prefixes)
-	for _, prefix := range prefixes {
-		initial.Prefixes = append(initial.Prefixes, []byte(prefix))
-	}
+	initial.Prefixes = encodePrefixes(prefixes)
 	return initial, errors.Join(err, change.ValidateAgentName(agent))
 }
 
@@ -145,7 +145,7 @@ func createStateDirectory(directory string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Name() != localfs.StateDirectory || !entry.IsDir() {
+		if !isBuiltInName(entry.Name()) || !entry.IsDir() {
 			return fmt.Errorf("directory %s is not empty: it holds %q", directory, entry.Name())
 		}
 	}
@@ -157,12 +157,23 @@ func createStateDirectory(directory string) error {
 }
 
 // Open opens the checkout that contains directory.
-func Open(directory string) (*Checkout, error) {
+func Open(directory string) (*Checkout, error) { return openCheckout(directory, openSharedDatabase) }
+
+// OpenForReading is Open, but also accepts a checkout without write access. It must not be followed by a sync, a save or a restore.
+func OpenForReading(directory string) (*Checkout, error) {
+	checkout, err := Open(directory)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
+		return openCheckout(directory, statedb.OpenPrivateCopy)
+	}
+	return checkout, err
+}
+
+func openCheckout(directory string, open databaseOpener) (*Checkout, error) {
 	root, err := findRoot(directory)
 	if err != nil {
 		return nil, err
 	}
-	checkout, err := openDatabase(root)
+	checkout, err := openDatabase(root, open)
 	if err != nil {
 		return nil, err
 	}

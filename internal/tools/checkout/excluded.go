@@ -18,7 +18,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := Open(location.Root)
+	c, err := OpenForReading(location.Root)
 	if err != nil {
 		return nil, err
 	}
@@ -70,7 +70,7 @@ func ListTrackedFiles(directory string) (map[string]client.Entry, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := Open(location.Root)
+	c, err := OpenForReading(location.Root)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +97,7 @@ func ListPrefixes(directory string) (prefixes []string, _ error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := Open(location.Root)
+	c, err := OpenForReading(location.Root)
 	if err != nil {
 		return nil, err
 	}

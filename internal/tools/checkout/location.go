@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/civet-labs/cutlog/internal/platform/bounded"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -44,11 +45,11 @@ func Locate(directory string) (_ *Location, err error) {
 	if location.Root, err = findRoot(location.directory); err != nil {
 		return nil, err
 	}
-	encoded, err := os.ReadFile(filepath.Join(location.Root, originFile))
+	encoded, err := bounded.ReadFile(filepath.Join(location.Root, originFile), bounded.MaxConfigBytes)
 	if err == nil && json.Unmarshal(encoded, &location.Origin) == nil && location.FormatVersion == stateFormatVersion {
 		return location, nil
 	}
-	checkout, err := Open(location.Root)
+	checkout, err := OpenForReading(location.Root)
 	if errors.Is(err, errNoMetadata) {
 		return nil, fmt.Errorf("%w: %w", ErrNoCheckout, err)
 	} else if err != nil {
@@ -64,7 +65,8 @@ func (c *Checkout) getOrigin() Origin {
 
 func (c *Checkout) writeOrigin() error {
 	encoded, err := json.Marshal(c.getOrigin())
-	if current, _ := c.root.ReadFile(originFile); err != nil || bytes.Equal(current, encoded) {
+	current, _ := bounded.ReadFile(filepath.Join(c.root.Name(), originFile), bounded.MaxConfigBytes)
+	if err != nil || bytes.Equal(current, encoded) || c.database.IsPrivateCopy() {
 		return err
 	}
 	return c.root.WriteFile(originFile, encoded, 0o666)

@@ -5,33 +5,46 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"go.etcd.io/bbolt"
 
 	"github.com/civet-labs/cutlog/internal/tools/checkout/displaced"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-func openDatabase(directory string) (*Checkout, error) {
+type databaseOpener func(root *os.Root) (*statedb.Database, error)
+
+func openSharedDatabase(root *os.Root) (*statedb.Database, error) {
+	return statedb.Open(root, func() bool {
+		hasNoFile, err := isEmpty(root)
+		return err == nil && hasNoFile && !localfs.HasPath(root, originFile)
+	})
+}
+
+func openDatabase(directory string, open databaseOpener) (*Checkout, error) {
 	root, err := os.OpenRoot(directory)
 	if err != nil {
 		return nil, err
 	}
-	database, err := statedb.Open(root, func() bool {
-		hasNoFile, err := isEmpty(root)
-		return err == nil && hasNoFile && !localfs.HasPath(root, originFile)
-	})
+	database, err := open(root)
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
 	return &Checkout{root: root, database: database, displaced: displaced.New(root)}, nil
 }
 
-// isEmpty reports whether the checkout at root holds nothing but its state directory.
+// isBuiltInName reports whether name, in a checkout's root, is not one of the user's files.
+func isBuiltInName(name string) bool {
+	return name == localfs.StateDirectory || name == pathrules.RecoveryDirectory
+}
+
+// isEmpty reports whether the checkout at root holds none of the user's files.
 func isEmpty(root *os.Root) (bool, error) {
 	names, err := localfs.ListNames(root)
-	return len(names) == 1, err
+	return len(slices.DeleteFunc(names, isBuiltInName)) == 0, err
 }
 
 func (c *Checkout) loadMetadata() error {
@@ -58,7 +71,7 @@ func (c *Checkout) loadMetadata() error {
 		}
 		return c.database.VerifyGeneration(c.metadata.Agent, tx.ID())
 	})
-	if err == nil && c.metadata.FormatVersion == 1 {
+	if err == nil && c.metadata.FormatVersion == 1 && !c.database.IsPrivateCopy() {
 		err = c.displaced.MigrateFromVersion1()
 	}
 	if err == nil && c.metadata.FormatVersion < 3 {

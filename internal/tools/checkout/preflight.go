@@ -199,14 +199,7 @@ func (p *preflight) recordDeletions(deletedBases map[string]record, renames map[
 
 func (p *preflight) newIrreversibleEditError() error {
 	slices.Sort(p.irreversiblePaths)
-	paths := slices.Compact(p.irreversiblePaths)
-	var list strings.Builder
-	for _, path := range paths[:min(len(paths), maxAdvisedPaths)] {
-		fmt.Fprintf(&list, "\n  %s", gitformat.QuotePath(path))
-	}
-	if len(paths) > maxAdvisedPaths {
-		fmt.Fprintf(&list, "\n  and %d more", len(paths)-maxAdvisedPaths)
-	}
+	list := formatPathList(slices.Compact(p.irreversiblePaths))
 	directory := fmt.Sprintf("%s-at-%d", p.GetDirectory(), p.target.Position)
 	if _, err := os.Lstat(directory); err == nil {
 		directory += "-" + strings.ToLower(rand.Text()[:6])
@@ -218,5 +211,5 @@ func (p *preflight) newIrreversibleEditError() error {
 		}
 	}
 	return fmt.Errorf("nothing was changed, because these unsaved edits would not survive a sync to the earlier position %d and back:%s\n"+
-		"save or discard them first, or run `%s` to get that position in another directory", p.target.Position, list.String(), command)
+		"save or discard them first, or run `%s` to get that position in another directory", p.target.Position, list, command)
 }

@@ -93,7 +93,12 @@ func (r *syncRun) retireFile(path, currentPath string, expected fileState) error
 }
 
 // SweepDisplacedFiles disposes of every displaced file whose grace period has ended.
-func (c *Checkout) SweepDisplacedFiles() error { return c.displaced.SweepAll() }
+func (c *Checkout) SweepDisplacedFiles() error {
+	if c.database.IsPrivateCopy() {
+		return nil
+	}
+	return c.displaced.SweepAll()
+}
 
 // ListPreservedFiles describes the local versions that are in the state directory until the user deletes them.
 func (c *Checkout) ListPreservedFiles() ([]Omission, error) {

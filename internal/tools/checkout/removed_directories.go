@@ -18,7 +18,7 @@ func (p *preflight) recordRemovedDirectories(ctx context.Context) error {
 	}
 	var newPaths []string
 	for directory := range isEmptied {
-		if isEmptied[localfs.GetParentPath(directory)] {
+		if isEmptied[localfs.GetParentPath(directory)] || !localfs.IsDirectory(p.root, directory) {
 			continue
 		}
 		paths, err := p.listUnsavedFiles(directory)

@@ -2,7 +2,9 @@ package checkout
 
 import (
 	"os"
+	"path/filepath"
 
+	"github.com/civet-labs/cutlog/internal/platform/bounded"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -24,7 +26,8 @@ type ruleFiles struct {
 
 func loadRuleFiles(c *Checkout) (_ *ruleFiles, err error) {
 	files := &ruleFiles{root: c.root}
-	if files.excludes, err = c.root.ReadFile(excludeFile); err != nil && !localfs.IsAbsent(err) {
+	files.excludes, err = bounded.ReadFile(filepath.Join(c.root.Name(), excludeFile), bounded.MaxConfigBytes)
+	if err != nil && !localfs.IsAbsent(err) {
 		return nil, err
 	}
 	files.former, files.current = pathrules.New(files.readFormerFile, files.excludes), pathrules.New(files.readCurrentFile, files.excludes)

@@ -222,7 +222,7 @@ func (s *scanner) addNewFile(directory *os.Root, path string, info fs.FileInfo) 
 // isInsidePrefixes also accepts the directories on the way to a prefix.
 func (s *scanner) isInsidePrefixes(path string, isDirectory bool) bool {
 	return slices.ContainsFunc(s.prefixes, func(prefix string) bool {
-		return change.HasPrefix(path, prefix) || isDirectory && isAtOrBelow(prefix, path)
+		return isAtOrBelow(path, prefix) || isDirectory && isAtOrBelow(prefix, path)
 	})
 }
 

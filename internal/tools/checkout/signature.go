@@ -39,9 +39,11 @@ func (s signature) discardUnlessRenamedFrom(previous signature) signature {
 
 // readFileSystemClock returns the timestamp that a file written now gets. It
 // can lag the process's clock, and on a network file system it is the server's.
-// It is 0, which makes every signature racy, if timestamps do not show every write.
+// It is 0, which makes every signature racy, if timestamps do not show every write or the checkout is not writable.
 func (c *Checkout) readFileSystemClock() (uint64, error) {
-	if isTracked, err := localfs.TracksMappedWrites(c.root, clockFile); err != nil || !isTracked {
+	if c.database.IsPrivateCopy() {
+		return 0, nil
+	} else if isTracked, err := localfs.TracksMappedWrites(c.root, clockFile); err != nil || !isTracked {
 		return 0, err
 	}
 	if err := c.root.WriteFile(clockFile, nil, 0o666); err != nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -47,7 +48,7 @@ func (r *syncRun) loadMissingAncestorAttributes(ctx context.Context) error {
 	})
 }
 
-// reportBlockedAncestors reports each stored file at or above a prefix whose local directory has unsaved files. No save of those can apply.
+// reportBlockedAncestors reports each stored file above a prefix that has unsaved files. No save of those can apply.
 func (r *syncRun) reportBlockedAncestors(ctx context.Context) error {
 	prefixes := r.GetSettings().Prefixes
 	if prefixes[0] == "" {
@@ -64,7 +65,7 @@ func (r *syncRun) reportBlockedAncestors(ctx context.Context) error {
 	}
 	for _, entry := range entries {
 		for _, prefix := range prefixes {
-			if getEntryState(&entry).isAbsent() || !isAtOrBelow(prefix, entry.Path) {
+			if getEntryState(&entry).isAbsent() || !change.HasPrefix(prefix, entry.Path) {
 				continue
 			}
 			if unsavedPaths, err := r.listUnsavedFiles(prefix); err != nil {
@@ -81,18 +82,21 @@ func (r *syncRun) reportBlockedAncestors(ctx context.Context) error {
 // updateAncestorRules stores the rule files that apply to a sparse checkout but are not part of it.
 // One that does not decode keeps its former rules, so that the sync can end.
 func (r *syncRun) updateAncestorRules(ctx context.Context) error {
-	paths := r.listAncestorFiles(pathrules.FileNames...)
-	if len(paths) == 0 {
-		return nil
-	}
+	paths, next := r.listAncestorFiles(pathrules.FileNames...), map[string]string{}
 	previous, err := r.loadBucket(ancestorRulesBucket)
+	if err == nil && len(paths) > 0 {
+		next, err = pathrules.ReadStoredFiles(ctx, r.store, r.target.Position, paths)
+	}
 	if err != nil {
 		return err
 	}
-	next, err := pathrules.ReadStoredFiles(ctx, r.store, r.target.Position, paths)
-	maps.DeleteFunc(next, func(path, content string) bool { return content == previous[path] })
-	if err != nil || len(next) == 0 {
-		return err
+	for path := range previous {
+		if _, isAncestorFile := slices.BinarySearch(paths, path); !isAncestorFile {
+			next[path] = "" // the prefixes have changed
+		}
+	}
+	if maps.DeleteFunc(next, func(path, content string) bool { return content == previous[path] }); len(next) == 0 {
+		return nil
 	}
 	return r.updateState(func(state *transaction) error {
 		state.SyncTarget = &r.target

@@ -5,12 +5,16 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// listUnsavedFiles returns the files below directory that are tracked, have a conflict, or were edits before the sync.
+// listUnsavedFiles returns the files at or below directory that are tracked, have a conflict, or were edits before the sync.
 func (r *syncRun) listUnsavedFiles(directory string) (paths []string, err error) {
+	if !r.hasPath(directory) {
+		return nil, nil
+	}
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
 	err = r.viewState(func(state *transaction) error {
-		return r.visitUnsavedFiles(state, cursor, directory, true, func(path string) { paths = append(paths, path) })
+		addPath := func(path string) { paths = append(paths, path) }
+		return r.visitUnsavedFiles(state, cursor, directory, localfs.IsDirectory(r.root, directory), addPath)
 	})
 	return paths, err
 }

@@ -32,12 +32,13 @@ func (t *transaction) addFormerRules(path string, content []byte) error {
 // recordFormerRules must run before any of updates changes the directory.
 func (c *Checkout) recordFormerRules(updates []*update) error {
 	unscannedDirectories, err := c.listNestedRepositories(updates)
-	contents := map[string][]byte{}
+	ancestorFiles, loadErr := c.loadBucket(ancestorRulesBucket)
+	contents, err := map[string][]byte{}, errors.Join(err, loadErr)
 	for _, current := range updates {
 		if changedPath := current.target.Path; current.base.mode == client.ModeSubmodule && current.target.Mode != client.ModeSubmodule {
 			unscannedDirectories = append(unscannedDirectories, changedPath)
 		} else if err == nil && slices.Contains(pathrules.FileNames, path.Base(changedPath)) {
-			contents[changedPath], err = readLocalFile(c.root, changedPath, "")
+			contents[changedPath], err = readLocalFile(c.root, changedPath, ancestorFiles[changedPath])
 		}
 	}
 	for _, directory := range unscannedDirectories {

@@ -2,10 +2,13 @@
 package pathrules
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"path"
 	"slices"
 	"sync"
+	"unicode/utf16"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
@@ -15,6 +18,9 @@ import (
 
 // FileNames are the files that decide how the other files in and below their directory are treated.
 var FileNames = []string{gitignore.FileName, gitattributes.FileName}
+
+// RecoveryDirectory is in the root of a new volume, and only root may list it. It is always ignored there.
+const RecoveryDirectory = "lost+found"
 
 // Scope is a directory with the ignore rules that apply inside it.
 type Scope struct {
@@ -26,8 +32,26 @@ type Scope struct {
 
 // AddPatterns returns s with the content of an ignore file in its directory, at the highest precedence.
 func (s Scope) AddPatterns(content []byte) Scope {
-	s.rules = s.rules.Extend(s.Path, content)
+	s.rules = s.rules.Extend(s.Path, convertFromUTF16(content))
 	return s
+}
+
+// convertFromUTF16 accepts what the > and >> of Windows PowerShell write. Without it, such a file would ignore nothing.
+func convertFromUTF16(content []byte) []byte {
+	var order binary.ByteOrder = binary.LittleEndian
+	if bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
+		order = binary.BigEndian
+	} else if !bytes.HasPrefix(content, []byte{0xff, 0xfe}) {
+		if bytes.Contains(content, []byte("\x00\n")) { // lines without a byte order mark, whose ASCII is recoverable
+			return bytes.ReplaceAll(content, []byte{0}, nil)
+		}
+		return content
+	}
+	var units []uint16
+	for offset := 2; offset+1 < len(content); offset += 2 {
+		units = append(units, order.Uint16(content[offset:]))
+	}
+	return []byte(string(utf16.Decode(units)))
 }
 
 // EnterDirectory returns the scope of the child at path, without that directory's own patterns.
@@ -37,7 +61,7 @@ func (s Scope) EnterDirectory(path string) Scope {
 
 // IsChildIgnored takes the whole path of an entry of the directory.
 func (s Scope) IsChildIgnored(path string, isDirectory bool) bool {
-	return s.isIgnored || s.rules.IsIgnored(path, isDirectory)
+	return s.isIgnored || isDirectory && path == RecoveryDirectory || s.rules.IsIgnored(path, isDirectory)
 }
 
 // FileReader returns nil for a path that is not a regular file.

@@ -51,7 +51,9 @@ func (d *Database) overwriteFile(path string, content []byte) error {
 
 // writeGenerationAttribute ignores errors, because an attribute that lags or was never written refuses nothing.
 func (d *Database) writeGenerationAttribute(transactionID int) {
-	if d.isStateReplaced {
+	if d.isPrivateCopy {
+		return
+	} else if d.isStateReplaced {
 		transactionID = math.MaxInt // later commits must not end the mismatch
 	}
 	_ = d.writeGenerationCopy(formatGeneration(d.checkoutID, transactionID))

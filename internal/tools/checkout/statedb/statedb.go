@@ -33,12 +33,13 @@ type Database struct {
 	checkoutID    uint64
 	// isStateReplaced means that the state directory does not agree with generationAttribute.
 	isStateReplaced bool
+	isPrivateCopy   bool
 }
 
 // Open creates an absent file. It also replaces one whose first write, of four pages, was short, if isUnused reports that nothing followed.
 func Open(root *os.Root, isUnused func() bool) (*Database, error) {
 	d := &Database{root: root}
-	err := d.checkDatabaseSize()
+	err := d.verifyFile(func(*bbolt.Tx) error { return nil })
 	if info, statErr := root.Stat(Path); err != nil && statErr == nil && info.Size() < int64(4*os.Getpagesize()) && isUnused() {
 		err = root.Remove(Path)
 	}
@@ -60,7 +61,7 @@ func (d *Database) Update(checkoutName string, write func(*bbolt.Tx) error) erro
 	err := d.runTransaction(d.bolt.Update, func(tx *bbolt.Tx) error { transactionID = tx.ID(); return write(tx) })
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
 		return fmt.Errorf("update %s: %w", Path, err)
-	} else if err != nil {
+	} else if err != nil || d.isPrivateCopy {
 		return err
 	}
 	d.checkoutID = xxhash.Sum64String(checkoutName)
@@ -92,8 +93,9 @@ func (d *Database) openStateFile(options bbolt.Options) (_ *bbolt.DB, err error)
 	return nil, fmt.Errorf("open %s: %w", filepath.Join(d.root.Name(), Path), err)
 }
 
-// checkDatabaseSize refuses a truncated file, and one whose pages are no tree. A read-only open reads no page but the two meta pages.
-func (d *Database) checkDatabaseSize() error {
+// verifyFile refuses a truncated file, and one whose pages are no tree. A read-only open reads no page but the two meta pages.
+// It then calls read under the shared lock, unless the file is absent or empty.
+func (d *Database) verifyFile(read func(*bbolt.Tx) error) error {
 	if info, err := d.root.Stat(Path); localfs.IsAbsent(err) || err == nil && info.Size() == 0 {
 		return nil
 	}
@@ -109,7 +111,10 @@ func (d *Database) checkDatabaseSize() error {
 		} else if info.Size() < tx.Size() {
 			return d.NewDamageError(fmt.Sprintf("it has %d bytes, expected at least %d", info.Size(), tx.Size()))
 		}
-		return d.verifyPages(tx)
+		if err := d.verifyPages(tx); err != nil {
+			return err
+		}
+		return read(tx)
 	})
 }
 
