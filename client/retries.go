@@ -24,9 +24,10 @@ func (c *Client) newRetryPacer() *retryPacer {
 // waitForTurn separates the attempt that has lost from the next one. It fails only if ctx ends.
 func (p *retryPacer) waitForTurn(ctx context.Context, lost Receipt) error {
 	p.firstPosition = cmp.Or(p.firstPosition, lost.Position)
-	retry := reader.Retry{Conflicts: lost.Conflicts, FirstPosition: p.firstPosition, AttemptDuration: time.Since(p.attemptStart)}
+	path := reader.SelectContendedPath(lost.Conflicts)
+	retry := reader.Retry{Path: path, FirstPosition: p.firstPosition, AttemptDuration: time.Since(p.attemptStart)}
 	if !p.reader.WaitForTurn(ctx, retry) {
-		return apierror.New(apierror.Unavailable, "every attempt conflicted, the last on %q: %v", lost.Conflicts[0].Path, ctx.Err())
+		return apierror.New(apierror.Unavailable, "every attempt conflicted, the last on %q: %v", path, ctx.Err())
 	}
 	p.attemptStart = time.Now()
 	return nil

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
@@ -72,6 +73,46 @@ func TestHTTP(t *testing.T) {
 		statusCode, body := sendRequest(t, method, route+target+"timeout=2m", nil)
 		require.Equal(t, expected, statusCode, "%s: %s", request, body)
 	}
+}
+
+func TestALargeChangeOverHTTP(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	f, route, padding := newFixture(t, c, "a"), c.Servers[0]+"/v1/agents/a/changes/1/", strings.Repeat("é padding\n", 4<<10)
+	edit := newChange(newPut("f", oursText, f.createStaleBase("f")))
+	for index := range 200 {
+		edit.Files = append(edit.Files, newPut(fmt.Sprint("new/", index), fmt.Sprint(padding, index), 0))
+	}
+	_, err := f.agent.Save(testcluster.NewContext(t), edit)
+	require.NoError(t, err)
+	_, body := sendRequest(t, http.MethodPost, route+"turn?timeout=2m", nil)
+	require.JSONEq(t, `{"granted":true,"position":3,"changed_files":[{"path":"f"}]}`, body)
+	_, body = sendRequest(t, http.MethodGet, route+"rebase?timeout=2m", nil)
+	var rebased struct{ Files []struct{ Content string } }
+	require.NoError(t, json.Unmarshal([]byte(body), &rebased))
+	require.Len(t, rebased.Files, len(edit.Files))
+	require.Equal(t, mergedText, rebased.Files[0].Content)
+	for index, file := range rebased.Files[1:] {
+		require.True(t, file.Content == fmt.Sprint(padding, index), index)
+	}
+}
+
+// The commands share the default agent, so they also fence each other between attempts.
+func TestConcurrentPutCommandsApplyOnce(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	f := newFixture(t, c, "a")
+	f.saveAsRival(newPut(".gitattributes", "f merge=union\n", 0), newPut("f", "", 0))
+	var group errgroup.Group
+	var expected []string
+	for index := range 8 {
+		expected = append(expected, fmt.Sprintln("line", index))
+		arguments := []string{"put", "f", "--rebase", "--base-version", "1", "--timeout", testcluster.Timeout.String()}
+		invocation := testcluster.Invocation{Arguments: arguments, Stdin: expected[index], Environment: c.GetEnvironment()}
+		group.Go(testcluster.NewCommand(t, invocation).Run)
+	}
+	require.NoError(t, group.Wait())
+	requireSameLines(t, expected, f.readFile("f"))
 }
 
 func TestPutCommand(t *testing.T) {

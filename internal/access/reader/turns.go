@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -21,30 +22,30 @@ const (
 
 // Retry describes a change that lost, and that its agent is about to attempt again.
 type Retry struct {
-	// Conflicts are those of the last attempt.
-	Conflicts []change.Conflict
+	// Path is the result of SelectContendedPath for the last attempt.
+	Path string
 	// FirstPosition is the position of the first attempt.
 	FirstPosition uint64
 	// AttemptDuration is the time from the first read of the last attempt until its outcome.
 	AttemptDuration time.Duration
 }
 
-// selectContendedPath returns the mismatched file with the newest winner, which is likely to be the busiest, or "".
-func (r Retry) selectContendedPath() string {
+// SelectContendedPath returns the mismatched file with the newest winner, which is likely to be the busiest, or "".
+func SelectContendedPath(conflicts []change.Conflict) string {
 	var newest change.Conflict
-	for _, conflict := range r.Conflicts {
+	for _, conflict := range conflicts {
 		if conflict.Reason == change.VersionMismatch && conflict.Position >= newest.Position {
 			newest = conflict
 		}
 	}
-	return newest.Path
+	return strings.Clone(newest.Path) // it may alias a large response
 }
 
 // WaitForTurn waits until the agents that lost on the same file earlier have retried, and reports false if ctx ends first.
 // A read at the latest position then includes their changes. The queue is advisory, so its failure ends the wait.
 func (r *Reader) WaitForTurn(ctx context.Context, retry Retry) bool {
 	request := protocol.WaitForTurn{
-		Path: retry.selectContendedPath(), FirstPosition: retry.FirstPosition,
+		Path: retry.Path, FirstPosition: retry.FirstPosition,
 		StallTimeout: max(stallFactor*retry.AttemptDuration, minStallTimeout),
 	}
 	for startTime := time.Now(); request.Path != ""; {

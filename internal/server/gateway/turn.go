@@ -39,14 +39,27 @@ func (c *call) serveTurn() error {
 		return apierror.New(apierror.InvalidArgument, "change %d of agent %s has status %s, and only a conflict needs a turn",
 			lost.Sequence, lost.Agent, lost.Status)
 	}
-	waitContext, cancel := context.WithTimeout(c.queryContext, max(c.timeout, minSaveTimeout))
-	defer cancel()
-	firstPosition = min(cmp.Or(firstPosition, lost.Position), lost.Position)
-	if !c.reader.WaitForTurn(waitContext, reader.Retry{Conflicts: lost.Conflicts, FirstPosition: firstPosition, AttemptDuration: duration}) {
-		return node.WriteJSON(c.writer, turnResponse{})
+	retry := reader.Retry{
+		Path: reader.SelectContendedPath(lost.Conflicts), FirstPosition: min(cmp.Or(firstPosition, lost.Position), lost.Position),
+		AttemptDuration: duration,
 	}
 	amount := estimateOperationBytes(lost)
-	return c.sendLargeJSON(c.writer, c.request, c.rebases.selectTier(amount), amount, func() (any, error) { return c.listChangedFiles(lost) })
+	if amount > chunkBytes { // the wait is outside every budget
+		lost = nil
+	}
+	waitContext, cancel := context.WithTimeout(c.queryContext, max(c.timeout, minSaveTimeout))
+	defer cancel()
+	if !c.reader.WaitForTurn(waitContext, retry) {
+		return node.WriteJSON(c.writer, turnResponse{})
+	}
+	return c.sendLargeJSON(c.writer, c.request, c.rebases.selectTier(amount), amount, func() (_ any, err error) {
+		if lost == nil {
+			if lost, err = c.findChange(); err != nil {
+				return nil, err
+			}
+		}
+		return c.listChangedFiles(lost)
+	})
 }
 
 func (c *call) listChangedFiles(lost *change.Published) (turnResponse, error) {
