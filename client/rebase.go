@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/access/rebase"
 	"github.com/civet-labs/cutlog/internal/access/save"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -30,7 +31,8 @@ func (a *Agent) RetryWithRebase(ctx context.Context, c Change, receipt Receipt) 
 }
 
 func (a *Agent) retryWithRebase(ctx context.Context, pacer *retryPacer, c Change, receipt Receipt) (_ Receipt, err error) {
-	for err == nil && receipt.Status == StatusConflict && a.NextSequence() == receipt.Sequence+1 {
+	// The next sequence of a fenced agent may be behind its last receipt. Its retry then fails with ErrFenced.
+	for err == nil && receipt.Status == StatusConflict && a.NextSequence() <= receipt.Sequence+1 {
 		lost := rebase.NewChange(receipt, c.buildRequest().Files)
 		if lost.CheckReceipt() != nil {
 			break
@@ -51,12 +53,21 @@ func (a *Agent) retryWithRebase(ctx context.Context, pacer *retryPacer, c Change
 }
 
 // saveSuccessor saves c directly after lost. If c never appears, the receipt is lost.
-func (a *Agent) saveSuccessor(ctx context.Context, lost Receipt, c Change) (Receipt, error) {
-	receipt, err := a.SaveAt(ctx, lost.Sequence+1, c)
+// The error is ErrSequenceReused only if another change of a has that sequence.
+func (a *Agent) saveSuccessor(ctx context.Context, lost Receipt, c Change) (receipt Receipt, _ error) {
+	sequence := lost.Sequence + 1
+	pending, err := a.SubmitAt(ctx, sequence, c)
+	isTakenHere := err != nil && a.NextSequence() > sequence
+	if err == nil {
+		receipt, err = pending.WaitForOutcome(ctx)
+	}
+	if errors.Is(err, ErrSequenceReused) && !isTakenHere {
+		err = apierror.New(apierror.Fenced, "a later epoch of agent %s has saved sequence %d", lost.Agent, sequence)
+	}
 	if err != nil && !errors.Is(err, ErrUnavailable) {
 		return lost, err
 	}
-	receipt.Agent, receipt.Sequence = lost.Agent, lost.Sequence+1
+	receipt.Agent, receipt.Sequence = lost.Agent, sequence
 	return receipt, err
 }
 

@@ -61,6 +61,15 @@ class RebaseTest(unittest.TestCase):
             receipt = self.agent.save([Operation("put", self.path, OURS, base_version=self.base)], rebase=True)
         self.assertEqual((receipt.status, receipt.sequence, self.agent.next_sequence), ("conflict", 1, 3))
 
+    def test_another_writer_is_an_error_rather_than_a_conflict(self) -> None:
+        def save_as_another_writer(*_: object) -> dict[str, Operation]:
+            self.client.open_agent(self.name).save([Operation("put", f"{self.name}/later", "", base_version=0)])
+            return {}
+
+        patch = mock.patch.object(self.agent, "_fetch_rebased_operations", save_as_another_writer)
+        with patch, self.assertRaisesRegex(CutlogError, "^(fenced|sequence_reused)"):
+            self.agent.save([Operation("put", self.path, OURS, base_version=self.base)], rebase=True)
+
     def test_each_edit_applies_once_while_responses_are_lost(self) -> None:
         self.rival.save([Operation("put", f"{self.name}/.gitattributes", "f merge=union\n", base_version=0)])
         file, response_numbers = self.client.read_file(self.path), itertools.count()

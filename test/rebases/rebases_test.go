@@ -97,6 +97,19 @@ func TestGoClient(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrMergeConflict)
 	})
 
+	t.Run("a later epoch that takes the next sequence fences the rebase", func(t *testing.T) {
+		f := newFixture(t, c, "fenced")
+		edit := newChange(newPut("fenced", oursText, f.createStaleBase("fenced")))
+		lost, err := f.agent.Save(ctx, edit)
+		require.NoError(t, err)
+		_, err = openAgent(t, c.Dial(), "fenced").Save(ctx, newChange(newPut("fenced-later", "", 0)))
+		require.NoError(t, err)
+		receipt, err := f.agent.RetryWithRebase(ctx, edit, lost)
+		require.ErrorIs(t, err, client.ErrFenced)
+		require.Equal(t, lost, receipt)
+		require.Equal(t, theirsText, f.readFile("fenced"))
+	})
+
 	t.Run("an agent that goroutines share rebases only its newest change", func(t *testing.T) {
 		f := newFixture(t, c, "shared")
 		var group errgroup.Group

@@ -85,8 +85,7 @@ func (r *run) planSteps(ctx context.Context) error {
 	return group.Wait()
 }
 
-// resolveBaseSequences returns the position of each base_sequence that was applied. A put on top of
-// one that lost contains that edit too, which a merge from there would drop, so it has no base.
+// resolveBaseSequences returns the position of each base_sequence, or 0 if it was collected.
 func (r *run) resolveBaseSequences(ctx context.Context) (map[uint64]uint64, error) {
 	positions := map[uint64]uint64{0: 0}
 	for _, file := range r.files {
@@ -96,7 +95,7 @@ func (r *run) resolveBaseSequences(ctx context.Context) (map[uint64]uint64, erro
 		positions[file.BaseSequence] = 0
 		if earlier, err := r.store.FindChange(ctx, r.receipt.Agent, file.BaseSequence); err != nil && !isMissing(err) {
 			return nil, err
-		} else if err == nil && earlier.Status == change.StatusApplied {
+		} else if err == nil {
 			positions[file.BaseSequence] = earlier.Position
 		}
 	}
@@ -115,6 +114,7 @@ func (r *run) planPut(ctx context.Context, s *step) error {
 		if err != nil && !isMissing(err) {
 			return err
 		}
+		// A put on top of one that lost contains that edit too, which a merge from there would drop.
 		if s.base = base; base.Version != version {
 			s.conflictCause = causeUnknownBase
 			return nil
