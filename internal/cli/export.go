@@ -3,7 +3,8 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitexport"
 )
 
 func init() { registerCommand(groupGit, newExportCommand) }
@@ -16,7 +17,7 @@ func newExportCommand() *cobra.Command {
 		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-tag --at 9001",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
-	var options gitbridge.ExportOptions
+	var options gitexport.Options
 	command.Flags().StringVar(&options.Branch, "branch", "", "the branch's `name`")
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the last commit's message")
 	command.Flags().BoolVar(&options.PerTag, "per-tag", false, "also commit at each tagged position")
@@ -38,7 +39,12 @@ func newExportCommand() *cobra.Command {
 		}
 		defer store.Close()
 		options.Repository, options.Position, options.ConnectionFlags = arguments[0], positions[0], flags.formatConnectionFlags()
-		result, err := gitbridge.Export(command.Context(), store, options)
+		dialer, err := flags.openTimedDialer()
+		if err != nil {
+			return err
+		}
+		defer dialer.Close()
+		result, err := gitexport.Export(command.Context(), store, control.NewClient(dialer), options)
 		if err != nil {
 			return err
 		}

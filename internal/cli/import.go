@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,8 +11,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
 
 const (
@@ -24,21 +27,22 @@ func init() { registerCommand(groupGit, newImportCommand) }
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "import REPOSITORY_OR_DIRECTORY", Short: "Save a git commit's tree, or a directory", Args: cobra.ExactArgs(1),
-		Long:    "Save a tree, and tag the position at which it is complete. After an interruption, run the same command again.",
+		Use: "import REPOSITORY_OR_DIRECTORY", Short: "Merge a git commit into the store, or save a directory", Args: cobra.ExactArgs(1),
+		Long: "Merge a commit with the agents' changes since its repository's last import, or save a directory, and tag the position\n" +
+			"at which the tree is complete. A conflict saves nothing, and exits with 3. After an interruption, run the same command again.",
 		Example: "  cutlog import ~/src/project --ref main\n  cutlog import ./generated",
 	}
-	flags, agent := addStoreFlags(command), addAgentFlag(command, gitbridge.DefaultImportAgent+"; several jobs append -1, -2 and so on")
-	options := gitbridge.ImportOptions{Tag: gitbridge.DefaultImportTag}
+	flags, agent := addStoreFlags(command), addAgentFlag(command, gitimport.DefaultAgent+"; several jobs append -1, -2 and so on")
+	options := gitimport.Options{Tag: gitimport.DefaultTag}
 	command.Flags().StringVar(&options.Ref, "ref", "", "the `commit` to import (default HEAD)")
 	command.Flags().BoolVar(&options.AsDirectory, "directory", false, "import the files on disk, even from a repository")
 	honorsGitignore := command.Flags().Bool("gitignore", true, "leave out a directory's ignored files; --gitignore=false imports them")
 	command.Flags().BoolVar(&options.Force, "force", false, "let --replace discard work that was not exported")
-	command.Flags().BoolVar(&options.DiscardReverts, "discard-reverts", false,
-		"import a merged export's changes that agents have since reverted")
+	command.Flags().StringVar(&options.Winner, "on-conflict", "", "the `side` that wins each conflicting hunk: store or source")
+	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "list the changes or the conflicts, and save nothing")
 	command.Flags().BoolVar(&options.Replace, "replace", false,
 		"overwrite stored files that differ, and delete those that the source lacks")
-	command.Flags().IntVar(&options.JobCount, "jobs", gitbridge.DefaultJobCount, "`count` of logs to write in parallel")
+	command.Flags().IntVar(&options.JobCount, "jobs", gitimport.DefaultJobCount, "`count` of logs to write in parallel")
 	command.Flags().StringVar(&options.Tag, "tag", options.Tag, "tag `name` for the complete position")
 	command.MarkFlagsMutuallyExclusive("ref", "directory")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -52,10 +56,13 @@ func newImportCommand() *cobra.Command {
 		if command.Flags().Changed("gitignore") && options.SelectsCommit() {
 			return newUsageError("--gitignore does not apply to a commit; --directory imports the files on disk")
 		}
-		if options.DiscardReverts && !options.SelectsCommit() {
-			return newUsageError("--discard-reverts does not apply to a directory, which has no exports")
+		if options.Winner != "" && options.Winner != protocol.StoreWins && options.Winner != protocol.SourceWins {
+			return newUsageError("--on-conflict is %q, expected store or source", options.Winner)
 		}
-		if options.Agent, _, err = flags.selectAgentName(*agent, gitbridge.DefaultImportAgent); err != nil {
+		if options.Winner != "" && (options.Replace || !options.SelectsCommit()) {
+			return newUsageError("--on-conflict applies only to a merge, not to --replace or a directory")
+		}
+		if options.Agent, _, err = flags.selectAgentName(*agent, gitimport.DefaultAgent); err != nil {
 			return err
 		}
 		store, _, err := flags.openStore()
@@ -63,9 +70,7 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		dialContext, cancel := context.WithTimeout(command.Context(), flags.timeout)
-		defer cancel()
-		dialer, err := flags.openDialer(dialContext)
+		dialer, err := flags.openTimedDialer()
 		if err != nil {
 			return err
 		}
@@ -74,13 +79,18 @@ func newImportCommand() *cobra.Command {
 		if term.IsTerminal(int(os.Stderr.Fd())) {
 			options.ReportProgress = bar.drawProgress
 		}
-		var result *gitbridge.ImportResult
+		var result *gitimport.Result
 		err = flags.runUntilOutage(store, func(ctx context.Context, markProgress func()) (err error) {
 			options.MarkProgress = markProgress
-			result, err = gitbridge.Import(ctx, store, control.NewClient(dialer), options)
+			result, err = gitimport.Import(ctx, store, control.NewClient(dialer), options)
 			return err
 		})
 		bar.endLine()
+		if conflicts, isConflict := errors.AsType[*gitimport.ConflictError](err); isConflict {
+			if err = fmt.Errorf("%w: %w", errConflict, err); *flags.asJSON {
+				err = errors.Join(err, printJSON(command, conflicts))
+			}
+		}
 		if err != nil {
 			return err
 		}
@@ -88,10 +98,38 @@ func newImportCommand() *cobra.Command {
 		if *flags.asJSON {
 			return printJSON(command, result)
 		}
-		return printText(command, "imported %d files (%d saved, %d deleted), complete at position %d, tag %s\n",
-			result.FileCount, result.SavedCount, result.DeletedCount, result.Position, result.Tag)
+		return printText(command, "%s", formatImportResult(result, options.IsDryRun))
 	}
 	return command
+}
+
+// openTimedDialer is openDialer, within --timeout.
+func (f *storeFlags) openTimedDialer() (*transport.Dialer, error) {
+	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
+	defer cancel()
+	return f.openDialer(ctx)
+}
+
+func formatImportResult(result *gitimport.Result, isDryRun bool) string {
+	var text strings.Builder
+	for _, file := range result.Changes {
+		fmt.Fprintln(&text, map[bool]string{false: "put   ", true: "delete"}[file.IsDeletion], quoteText(file.Path))
+	}
+	for _, rename := range result.Renames {
+		fmt.Fprintf(&text, "renamed %s to %s, with the agents' edits\n", quoteText(rename.OldPath), quoteText(rename.NewPath))
+	}
+	for _, conflict := range result.ResolvedConflicts {
+		fmt.Fprintf(&text, "took the %s's side in %s: %s\n", conflict.Winner, quoteText(conflict.Path), conflict.Reason)
+	}
+	for _, edit := range result.RemovedEdits {
+		fmt.Fprintf(&text, "removed the agents' edit of %s, from position %d\n", quoteText(edit.Path), edit.Position)
+	}
+	if isDryRun {
+		return text.String() + "dry run: nothing was saved\n"
+	}
+	fmt.Fprintf(&text, "imported %d files (%d saved, %d deleted), complete at position %d, tag %s\n",
+		result.FileCount, result.SavedCount, result.DeletedCount, result.Position, result.Tag)
+	return text.String()
 }
 
 func printWarnings(command *cobra.Command, warnings []string) {
@@ -105,7 +143,7 @@ type progressBar struct {
 	lastDrawTime time.Time
 }
 
-func (b *progressBar) drawProgress(progress gitbridge.ImportProgress) {
+func (b *progressBar) drawProgress(progress gitimport.Progress) {
 	if time.Since(b.lastDrawTime) < progressBarInterval && progress.DoneFileCount < progress.FileCount {
 		return
 	}

@@ -32,14 +32,21 @@ const (
 	ImportSuperseded ImportState = "-superseded"
 )
 
+// The values of ImportRecord.Winner.
+const (
+	StoreWins  = "store"
+	SourceWins = "source"
+)
+
 var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
-	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16})(-replace)?)?)?(?:\.([1-9]\d{0,8}))?$`)
+	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16})(?:-(replace|store|source))?)?)?(?:\.([1-9]\d{0,8}))?$`)
 
 // rollbackTagSuffix follows the name of a start record in that of its rollback record.
 const rollbackTagSuffix = "-rolled-back"
 
 var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40}|[0-9a-f]{64})$`)
 
+// reuseTagPattern matches a record that only earlier releases wrote.
 var reuseTagPattern = regexp.MustCompile(`^git-(?:[0-9a-f]{40}|[0-9a-f]{64})-reused-([1-9]\d{0,18})$`)
 
 // ImportRecord ties a position to the import of a git commit or a directory. It is stored as a tag that nobody can move or delete.
@@ -52,11 +59,13 @@ type ImportRecord struct {
 	Writer string
 	// IsReplace means that a started import deletes the files that its source lacks. Earlier releases did not record it.
 	IsReplace bool
+	// Winner, if set, is the side that resolves the conflicts of a started merge: StoreWins or SourceWins.
+	Winner string
 	// Ordinal, if not 0, makes the name unique and orders the records of one position.
 	Ordinal int
 }
 
-// FormatTagName returns git-COMMIT or import-directory-DIRECTORY, followed by [-STATE][-WRITER][-replace][.ORDINAL].
+// FormatTagName returns git-COMMIT or import-directory-DIRECTORY, followed by [-STATE][-WRITER][-OPTION][.ORDINAL].
 func (r ImportRecord) FormatTagName() string {
 	name := "git-" + r.Commit + string(r.State)
 	if r.Directory != "" {
@@ -67,6 +76,8 @@ func (r ImportRecord) FormatTagName() string {
 	}
 	if r.IsReplace {
 		name += "-replace"
+	} else if r.Winner != "" {
+		name += "-" + r.Winner
 	}
 	if r.Ordinal > 0 {
 		name += "." + strconv.Itoa(r.Ordinal)
@@ -74,13 +85,14 @@ func (r ImportRecord) FormatTagName() string {
 	return name
 }
 
-// FormatRollbackTagName returns the name of the record which says that the started import r has undone its changes and ended.
+// FormatRollbackTagName returns the name of the record which says that the started import r has ended and left no changes.
 func (r ImportRecord) FormatRollbackTagName() string { return r.FormatTagName() + rollbackTagSuffix }
 
-// IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of an import.
+// IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of the lineage.
 func IsImportRecordName(name string) bool {
 	return importTagPattern.MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern.MatchString(name) ||
-		reuseTagPattern.MatchString(name) || pathListTagPattern.MatchString(name) || name == SHA256DirectoryTag
+		reuseTagPattern.MatchString(name) || pathListTagPattern.MatchString(name) || exportTagPattern.MatchString(name) ||
+		name == SHA256DirectoryTag
 }
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.
@@ -99,29 +111,14 @@ func ParseRootRecords(tags []Tag) map[string][]string {
 	return rootCommits
 }
 
-// FormatReuseTagName returns the name of the reuse record which says that the import of commit skipped agents' versions up to position.
-func FormatReuseTagName(commit string, position uint64) string {
-	return "git-" + commit + "-reused-" + strconv.FormatUint(position, 10)
-}
-
-// ParseReuseRecords returns the highest position that a reuse record among tags names, or 0.
-func ParseReuseRecords(tags []Tag) (maxPosition uint64) {
-	for _, tag := range tags {
-		if match := reuseTagPattern.FindStringSubmatch(tag.Name); match != nil {
-			position, _ := strconv.ParseUint(match[1], 10, 64) // 19 digits fit
-			maxPosition = max(maxPosition, position)
-		}
-	}
-	return maxPosition
-}
-
 // ParseImportRecords returns the records among tags, oldest first.
 func ParseImportRecords(tags []Tag) (records []ImportRecord) {
 	for _, tag := range tags {
 		if match := importTagPattern.FindStringSubmatch(tag.Name); match != nil {
 			ordinal, _ := strconv.Atoi(match[7]) // 0 if the name has none
+			winner, isReplace := strings.CutPrefix(match[6], "replace")
 			records = append(records, ImportRecord{
-				match[1], match[2], tag.Position, ImportState(match[3] + match[4]), match[5], match[6] != "", ordinal,
+				match[1], match[2], tag.Position, ImportState(match[3] + match[4]), match[5], isReplace, winner, ordinal,
 			})
 		}
 	}

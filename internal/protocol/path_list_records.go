@@ -6,7 +6,7 @@ import (
 	"strconv"
 )
 
-// PathsAbsent is the PathListRecord.Kind of stored files that the commit lacks.
+// PathsAbsent is the PathListRecord.Kind of stored files that the commit lacks. Only earlier releases wrote it.
 const PathsAbsent = "absent"
 
 var pathListTagPattern = regexp.MustCompile(

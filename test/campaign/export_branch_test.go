@@ -30,7 +30,7 @@ func TestExportKeepsAChangeThatUndoesASquashedOne(t *testing.T) {
 			f.commitEdits(tree{"debug": "1"})
 			f.SaveFiles("agent", tree{"debug": absent})
 			f.runCommand(0, "export . --branch night")
-			f.runCommand(0, "import . --replace")
+			f.runCommand(0, "import . --replace --force")
 			require.Contains(t, f.runCommand(1, "export . --branch night"), `replaced its change to "debug"`)
 		})
 	}
@@ -73,7 +73,7 @@ func TestExportNeverLacksAFileThatDoesNotDecode(t *testing.T) {
 		testcluster.NewStoredPut("created", 0, []byte("right"), wrongPart))
 	refusal := f.runCommand(1, "export . --branch night --parent main")
 	require.Empty(t, f.runGit("branch", "--list", "night"))
-	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(refusal)[1])
+	f.runAdvisedCommands(refusal)
 	require.Contains(t, f.runCommand(0, "export . --branch night --parent main"), "does not decode")
 	require.Equal(t, "1", f.runGit("show", "night:imported"))
 }
@@ -106,6 +106,8 @@ func TestImportWarnsIfAnExportWouldHaveAnotherTreeID(t *testing.T) {
 	require.Empty(t, f.runCommand(0, "import ."))
 	require.Contains(t, f.runCommand(0, "import . --replace --ref "+f.commitEmptyDirectory()),
 		"has tree "+getTreeID(t, f.repository, "main^"))
+	f.runCommand(0, "export . --branch night --root")
+	require.Equal(t, getTreeID(t, f.repository, "main^"), getTreeID(t, f.repository, "night"), "the export lacks the empty directory")
 }
 
 func TestBinaryPatchAppliesInASHA256Repository(t *testing.T) {

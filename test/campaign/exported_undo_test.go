@@ -31,36 +31,18 @@ func (f *gitFixture) squashBranch(branch string) {
 	f.runGit("commit", "--no-edit")
 }
 
-// runAdvisedExports runs each command that refusal names, and returns the branch of the last one.
-func (f *gitFixture) runAdvisedExports(refusal string) (branch string) {
-	f.T.Helper()
-	require.Regexp(f.T, advisedCommandPattern, refusal)
-	for _, match := range advisedCommandPattern.FindAllStringSubmatch(refusal, -1) {
-		f.runCommand(0, match[1])
-		_, flags, _ := strings.Cut(match[1], "--branch ")
-		branch = strings.Fields(flags)[0]
-	}
-	return branch
-}
-
-func (f *gitFixture) requireTreeAfterReplace(expected tree) {
-	f.T.Helper()
-	f.runCommand(0, "import . --replace")
-	require.Equal(f.T, expected, gittest.ReadTree(f.T, f.CreateCheckout()))
-}
-
 func TestMergedBranchCarriesTheRevertOfItsExport(t *testing.T) {
 	f, expected := startUndoFixture(t, (*gitFixture).mergeBranch)
 	f.runCommand(0, "export . --branch first")
 	f.mergeBranch("first")
-	f.requireTreeAfterReplace(expected)
+	f.requireTreeAfterImport("", expected)
 }
 
 func TestCherryPickCarriesTheRevertOfASquashedExport(t *testing.T) {
 	f, expected := startUndoFixture(t, (*gitFixture).squashBranch)
 	f.runCommand(0, "export . --branch first")
 	f.runGit("cherry-pick", "first")
-	f.requireTreeAfterReplace(expected)
+	f.requireTreeAfterImport("", expected)
 }
 
 func TestImportAcceptsThatUpstreamRevertedARevert(t *testing.T) {
@@ -70,7 +52,7 @@ func TestImportAcceptsThatUpstreamRevertedARevert(t *testing.T) {
 			f.runCommand(0, "export . --branch first")
 			f.runGit(command, "--no-edit", "first")
 			f.runGit("revert", "--no-edit", "first")
-			f.requireTreeAfterReplace(gittest.ReadTree(t, f.repository))
+			f.requireTreeAfterImport("", gittest.ReadTree(t, f.repository))
 		})
 	}
 }
@@ -80,7 +62,7 @@ func TestRevertOfARejectedExportChangesNoBranchAndBlocksNoImport(t *testing.T) {
 	f.runCommand(0, "export . --branch second")
 	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "second^"))
 	f.mergeBranch("second")
-	f.requireTreeAfterReplace(expected)
+	f.requireTreeAfterImport("", expected)
 }
 
 func TestNewBranchDeliversTheWorkOfARevertedMerge(t *testing.T) {
@@ -94,7 +76,7 @@ func TestNewBranchDeliversTheWorkOfARevertedMerge(t *testing.T) {
 	expected := f.readStore()
 	f.runCommand(0, "export . --branch second")
 	f.mergeBranch("second")
-	f.requireTreeAfterReplace(expected)
+	f.requireTreeAfterImport("", expected)
 }
 
 func TestNewBranchDoesNotContinueACheckedOutExport(t *testing.T) {
@@ -105,23 +87,6 @@ func TestNewBranchDoesNotContinueACheckedOutExport(t *testing.T) {
 	f.SaveFiles("agent", tree{"secret": absent})
 	f.runCommand(0, "export . --branch second")
 	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("rev-parse", "second^@"))
-}
-
-func TestImportAcceptsAnUpstreamFileAtThePathOfARejectedOne(t *testing.T) {
-	for _, commandLine := range []string{"import .", "import . --replace"} {
-		t.Run(commandLine, func(t *testing.T) {
-			f := startGitFixture(t, tree{"a": "1"})
-			f.SaveFiles("agent", tree{"util": "agent"})
-			f.runCommand(0, "export . --branch first")
-			f.runGit("branch", "-D", "first")
-			f.SaveFiles("agent", tree{"util": absent, "b": "1"})
-			f.runCommand(0, "export . --branch second")
-			f.mergeBranch("second")
-			f.commitEdits(tree{"util": "upstream"})
-			f.runCommand(0, commandLine)
-			require.Equal(t, tree{"a": "1", "b": "1", "util": "upstream"}, f.readStore())
-		})
-	}
 }
 
 func TestImportAcceptsThatUpstreamRevertedASquashedExport(t *testing.T) {
@@ -138,7 +103,22 @@ func TestImportAcceptsThatUpstreamRevertedASquashedExport(t *testing.T) {
 		}
 	}
 	f.runGit("revert", "--no-edit", "HEAD~1")
-	f.runCommand(0, "export . --branch remainder")
-	f.runCommand(0, "import . --replace")
+	f.runCommand(0, "import .")
 	require.Equal(t, strings.Replace(text, "edited second", "second", 1), f.readStore()["a"])
+}
+
+// The import cannot tell this from a squash of the export in which a reviewer rewrote the file.
+func TestUpstreamFileAtThePathOfARevertedExportIsAConflict(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"util": "agent"})
+	f.runCommand(0, "export . --branch first")
+	f.runGit("branch", "-D", "first")
+	f.SaveFiles("agent", tree{"util": absent, "b": "1"})
+	f.runCommand(0, "export . --branch second")
+	f.mergeBranch("second")
+	f.commitEdits(tree{"util": "upstream"})
+	require.NotContains(t, f.requireConflicts("util"), "cutlog export", "a merge in git would not see this conflict")
+	f.requireTreeAfterImport("--on-conflict source", tree{"a": "1", "b": "1", "util": "upstream"})
+	f.commitEdits(tree{"util": "settled"})
+	f.requireTreeAfterImport("", tree{"a": "1", "b": "1", "util": "settled"})
 }

@@ -18,7 +18,7 @@ func (f *gitFixture) createClone(options ...string) string {
 }
 
 func TestImportDoesNotKeepAFileThatAnAmendRemoved(t *testing.T) {
-	for name, options := range map[string][]string{"full": nil, "shallow": {"--depth=1"}} {
+	for name, options := range map[string][]string{"full": nil, "shallow": {"--depth=2"}} {
 		t.Run(name, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": "1"})
 			f.SaveFiles("agent", tree{"notes": "1"})
@@ -26,21 +26,10 @@ func TestImportDoesNotKeepAFileThatAnAmendRemoved(t *testing.T) {
 			f.Run("import", f.createClone(options...))
 			f.runGit("rm", "secret")
 			f.runGit("commit", "--amend", "--allow-empty", "--no-edit")
-			f.requireRefusedImport("import "+f.createClone(), "secret: imported from another commit")
+			f.requireRefusedImport("import "+f.createClone(), "does not descend")
 			require.Equal(t, tree{"a": "1"}, f.readStore())
 		})
 	}
-}
-
-func TestImportKeepsAnotherRepositoryFromAShallowClone(t *testing.T) {
-	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
-	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
-	library.commitEdits(tree{"lib/main": "1"})
-	library.commitEdits(tree{"lib/main": "2"})
-	f.Run("import", library.createClone("--depth=1"))
-	f.commitEdits(tree{"app/old": absent})
-	f.runCommand(0, "import .")
-	require.Equal(t, tree{"app/main": "1", "lib/main": "2"}, f.readStore())
 }
 
 func TestToolsDropNoWorkAcrossForcePushes(t *testing.T) {
@@ -71,19 +60,6 @@ func (m *workModel) rewriteUpstream() {
 	m.importMain(m.random.IntN(4) == 0, false)
 }
 
-func TestShallowImportRefusesOnlyTheNewFilesThatItsHistoryDeleted(t *testing.T) {
-	f := startGitFixture(t, tree{"a": "1"})
-	f.SaveFiles("agent", tree{"squashed": "1", "unmerged": "1"})
-	f.runCommand(0, "export . --branch night")
-	f.commitEdits(tree{"squashed": "1"})
-	f.commitEdits(tree{"squashed": absent, "b": "1"})
-	clone := f.createClone("--depth=2")
-	require.Regexp(t, "differs in 1 files.*\n  squashed: .*--unshallow", f.runCommand(1, "import "+clone))
-	f.SaveFiles("agent", tree{"squashed": absent})
-	f.Run("import", clone)
-	require.Equal(t, tree{"a": "1", "b": "1", "unmerged": "1"}, f.readStore())
-}
-
 func TestImportDoesNotKeepAFileOfARemovedMergeWithAnotherRoot(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
 	f.SaveFiles("agent", tree{"notes": "1"})
@@ -93,60 +69,8 @@ func TestImportDoesNotKeepAFileOfARemovedMergeWithAnotherRoot(t *testing.T) {
 	f.runCommand(0, "import . --ref "+f.runGit("commit-tree", "-p", otherRoot, "-p", initialCommit, "-m", "Merge", "main^{tree}"))
 	f.runGit("reset", "--hard", initialCommit)
 	f.commitEdits(tree{"b": "1"})
-	f.requireRefusedImport("import "+f.createClone(), "vendored: imported from another commit")
-}
-
-func TestRepeatedShallowImportsKeepUnmergedFiles(t *testing.T) {
-	f := startGitFixture(t, tree{"a": "1"})
-	f.SaveFiles("agent", tree{"merged": "1"})
-	f.commitEdits(tree{"merged": "1"})
-	for night := range 4 {
-		f.SaveFiles("agent", tree{fmt.Sprint("unmerged", night): "1"})
-		f.commitEdits(tree{fmt.Sprint("upstream", night): "1"})
-		f.Run("import", f.createClone("--depth=1"))
-	}
-	require.Len(t, f.readStore(), 10)
-	f.SaveFiles("agent", tree{"a": "2", "merged": "2", "upstream1": "2"})
-	f.commitEdits(tree{"a": absent, "merged": absent, "upstream1": absent})
-	require.Regexp(t, "differs in 3 files.*\n  a: .*\n  merged: .*\n  upstream1: ", f.runCommand(1, "import "+f.createClone("--depth=1")))
-}
-
-func TestShallowImportKeepsUnmergedFilesThatAreOlderThanAMergedOne(t *testing.T) {
-	f, expected := startGitFixture(t, tree{"a": "1"}), campaigntest.GenerateManyFiles(300, "")
-	f.SaveFiles("agent", expected)
-	f.SaveFiles("agent", tree{"merged": "1", "merged-later": "1"})
-	expected["a"], expected["merged"], expected["merged-later"] = "1", "1", "1"
-	for _, path := range []string{"merged", "upstream", "merged-later"} {
-		expected[path] = "1"
-		f.commitEdits(tree{path: "1"})
-		f.Run("import", f.createClone("--depth=1"))
-	}
-	require.Equal(t, expected, f.readStore())
-	f.commitEdits(tree{"merged": absent, "merged-later": absent})
-	require.Regexp(t, "differs in 2 files.*\n  merged-later: .*\n  merged: ", f.runCommand(1, "import "+f.createClone("--depth=1")))
-}
-
-func TestShallowImportKeepsFilesThatAreOlderThanTheFirstImport(t *testing.T) {
-	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
-	f.SaveFiles("agent", tree{"merged": "1"})
-	f.SaveFiles("agent", tree{"unmerged": "1"})
-	for _, path := range []string{"merged", "upstream"} {
-		f.commitEdits(tree{path: "1"})
-		f.Run("import", f.createClone("--depth=1"))
-	}
-	require.Equal(t, tree{"merged": "1", "unmerged": "1", "upstream": "1"}, f.readStore())
-}
-
-func TestAnotherRepositoryDoesNotHideADeletionFromAShallowImport(t *testing.T) {
-	f := startGitFixture(t, tree{"app/main": "1", "app/old": "1"})
-	library := &gitFixture{f.fixture, gittest.InitRepository(t)}
-	f.SaveFiles("agent", tree{"app/old": "2"})
-	for _, content := range []string{"1", "2"} {
-		library.commitEdits(tree{"lib/" + content: content})
-		f.Run("import", library.repository)
-	}
-	f.commitEdits(tree{"app/old": absent})
-	require.Contains(t, f.runCommand(1, "import "+f.createClone("--depth=1")), "app/old: imported from another commit")
+	f.requireRefusedImport("import "+f.createClone(), "does not descend")
+	require.Equal(t, tree{"a": "1", "b": "1"}, f.readStore())
 }
 
 func TestImportDeletesOnlyWhatItsRepositoryDeletedSinceTheLastImport(t *testing.T) {

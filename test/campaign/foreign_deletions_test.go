@@ -39,8 +39,12 @@ func TestImportKeepsADeletionThatPrecedesAnotherRepositorysImport(t *testing.T) 
 				f.runGit("fetch", "--quiet", library.repository, "main")
 			}
 			f.commitEdits(tree{"app/new": "1"})
-			for _, commandLine := range []string{"import .", "import . --replace"} {
-				require.Contains(t, f.runCommand(1, commandLine), "app/obsolete: deleted at position")
+			f.requireRefusal(1, "import . --replace", "app/obsolete: deleted at position")
+			if relation == "merged earlier" {
+				f.requireRefusal(1, "import .", "does not descend")
+			} else {
+				f.runCommand(0, "import .")
+				require.Contains(t, f.readStore(), "app/new")
 			}
 			require.NotContains(t, f.readStore(), "app/obsolete")
 		})
@@ -48,7 +52,7 @@ func TestImportKeepsADeletionThatPrecedesAnotherRepositorysImport(t *testing.T) 
 }
 
 func TestImportAcceptsAPathThatAnAgentDeletedBeforeTheRepositorysOwnImport(t *testing.T) {
-	for name, options := range map[string][]string{"full": nil, "shallow": {"--depth=1"}} {
+	for name, options := range map[string][]string{"full": nil, "shallow": {"--depth=2"}} {
 		t.Run(name, func(t *testing.T) {
 			f := startGitFixture(t, tree{"a": "1"})
 			f.SaveFiles("agent", tree{"util": "agent", "notes": "1"})

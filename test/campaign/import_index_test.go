@@ -12,7 +12,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestDirectoryImportTakesUneditedFlaggedFilesFromDisk(t *testing.T) {
@@ -54,14 +53,13 @@ func TestDirectoryImportTakesAnUneditedFlaggedLFSFileFromDisk(t *testing.T) {
 	require.Equal(t, tree{"unedited": "model", "edited": pointer}, f.readStore())
 }
 
-func TestKnownIssueImportStoresTheFilteredFormOfATouchedFlaggedFile(t *testing.T) {
+func TestImportStoresTheIndexVersionOfATouchedFlaggedFileWithAFilter(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
 	campaigntest.EditFiles(t, f.repository, tree{".gitattributes": "file filter=upper\n", "file": "a"})
 	f.runGit("config", "filter.upper.clean", "tr a-z A-Z")
 	f.runGit("add", ".")
 	f.runGit("update-index", "--skip-worktree", "file")
 	require.NoError(t, os.Chtimes(filepath.Join(f.repository, "file"), time.Time{}, time.Now().Add(-time.Hour)))
-	f.runCommand(0, "import . --directory")
-	content := f.readStore()["file"]
-	knownissue.ExpectFailure(t, content == "a", "the unedited file is stored as it is on disk", content)
+	require.Contains(t, f.runCommand(0, "import . --directory"), "have the version of git's index")
+	require.Equal(t, "A", f.readStore()["file"])
 }

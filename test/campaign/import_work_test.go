@@ -3,7 +3,6 @@ package campaign
 import (
 	"context"
 	"maps"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -15,14 +14,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
 
-var advisedCommandPattern = regexp.MustCompile("run `cutlog ([^`]+)`")
+func (f *fixture) readStore() tree { return f.readStoreAt(f.GetHead()) }
 
-func (f *fixture) readStore() tree {
+func (f *fixture) readStoreAt(position uint64) tree {
 	files := tree{}
-	for file, err := range f.Store.NewSnapshot(f.GetHead()).ReadTree(testcluster.NewContext(f.T), "") {
+	for file, err := range f.Store.NewSnapshot(position).ReadTree(testcluster.NewContext(f.T), "") {
 		require.NoError(f.T, err)
 		files[file.Path] = string(file.Content)
 	}
@@ -30,26 +29,19 @@ func (f *fixture) readStore() tree {
 }
 
 // interruptImport runs an import with one job, and ends it after its first change.
-func (f *fixture) interruptImport(options gitbridge.ImportOptions) error {
+func (f *fixture) interruptImport(options gitimport.Options) error {
 	ctx, cancel := context.WithCancel(testcluster.NewContext(f.T))
 	defer cancel()
-	store := f.Dial()
+	store, head := f.Dial(), f.GetHead()
 	options.JobCount, options.MarkProgress = 1, func() {}
-	options.ReportProgress = func(gitbridge.ImportProgress) { cancel(); store.Abort() }
-	_, err := gitbridge.Import(ctx, store, control.NewClient(f.Connect("")), options)
+	options.ReportProgress = func(gitimport.Progress) {
+		if f.GetHead() > head {
+			cancel()
+			store.Abort()
+		}
+	}
+	_, err := gitimport.Import(ctx, store, control.NewClient(f.Connect("")), options)
 	return err
-}
-
-// requireRefusedImport requires that an import saves nothing, and that its remedy succeeds.
-func (f *gitFixture) requireRefusedImport(commandLine, expectedReason string) {
-	f.T.Helper()
-	head := f.GetHead()
-	refusal := f.runCommand(1, commandLine)
-	require.Contains(f.T, refusal, expectedReason)
-	require.Equal(f.T, head, f.GetHead())
-	require.Regexp(f.T, advisedCommandPattern, refusal)
-	f.runCommand(0, advisedCommandPattern.FindStringSubmatch(refusal)[1])
-	f.runCommand(0, commandLine+" --replace")
 }
 
 func TestImportDoesNotTrustMessages(t *testing.T) {
@@ -70,10 +62,11 @@ func TestImportDoesNotTrustMessages(t *testing.T) {
 func TestImportKeepsUndoneWorkThatUpstreamSquashed(t *testing.T) {
 	f := startGitFixture(t, tree{"edited": "1"})
 	f.SaveFiles("agent", tree{"created": "2", "edited": "2"})
+	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"created": "2", "edited": "2"})
 	f.commitEdits(tree{"edited": "3"})
 	f.SaveFiles("agent", tree{"created": absent, "edited": "1"})
-	require.Contains(t, f.runCommand(1, "import ."), "created: deleted at position 3")
+	f.requireConflicts("edited")
 	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3")
 }
 
@@ -81,8 +74,10 @@ func TestImportKeepsUndoneWorkThatUpstreamSquashedWithItsOwnEdits(t *testing.T) 
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{"edited": text, "rejected": text})
 	f.SaveFiles("agent", tree{"created": "draft", "edited": text + "agent\n", "rejected": text + "agent\n"})
+	f.runCommand(0, "export . --branch night")
 	f.commitEdits(tree{"created": "reviewed", "edited": "upstream\n" + text + "agent\n", "rejected": "upstream\n" + text})
 	f.Run("revert", "2")
+	f.requireConflicts("created")
 	f.requireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3\nto keep")
 }
 
@@ -124,16 +119,6 @@ func TestImportKeepsWorkBetweenDirectoryImports(t *testing.T) {
 	require.Contains(t, f.runCommand(1, "import . --directory --replace"), "deleted: deleted at position 3\n  edited: saved at position 3")
 }
 
-func TestImportFromAShallowCloneDoesNotKeepADeletedFile(t *testing.T) {
-	f, clone := startGitFixture(t, tree{"a": "1", "b": "1"}), t.TempDir()
-	f.SaveFiles("agent", tree{"b": "2"})
-	f.commitEdits(tree{"b": "2"})
-	f.runCommand(0, "import .")
-	f.commitEdits(tree{"b": absent})
-	f.runGit("clone", "--quiet", "--depth=1", "file://"+f.repository, clone)
-	f.requireRefusedImport("import "+clone, "b: imported from another commit")
-}
-
 func TestImportFindsDeletionsInMergesWithAnyLogSettings(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1"})
 	f.runGit("config", "log.diffMerges", "off")
@@ -147,10 +132,10 @@ func TestImportFindsDeletionsInMergesWithAnyLogSettings(t *testing.T) {
 func TestResumedFirstImportAppliesUpstreamDeletions(t *testing.T) {
 	f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, campaigntest.GenerateManyFiles(300, "")
 	f.commitEdits(files)
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
 	require.Contains(t, f.runCommand(1, "export "+gittest.InitRepository(t)+" --branch night"), "--at 0")
 	f.commitEdits(tree{"d00/f0000": absent})
-	f.runCommand(0, "import .")
+	f.requireRefusedImport("import .", "is unfinished")
 	f.requireRoundTrip(f.repository)
 }
 
@@ -158,24 +143,17 @@ func TestImportRefusesCollisionsBeforeSaving(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1"})
 	f.SaveFiles("agent", tree{"build/run": "1", "docs": "1"})
 	f.commitEdits(tree{"b": absent, "build": "1", "docs/index": "1"})
-	f.requireRefusedImport("import .", "build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
+	f.requireRefusal(1, "import . --directory", "build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
+	f.requireConflicts("build", "docs")
 }
 
 func TestInterruptedImportResumesAndKeepsLaterEdits(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1", "same": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
 	f.SaveFiles("agent", tree{"same": "agent", "created": "agent"})
 	f.runCommand(0, "import .")
 	require.Equal(t, tree{"same": "agent", "created": "agent", "upstream": "2"}, f.readStore())
-}
-
-func TestCollisionAfterAnInterruptedImportHasARemedy(t *testing.T) {
-	f := startGitFixture(t, tree{"deleted": "1"})
-	f.commitEdits(tree{"deleted": absent, "build": "1"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
-	f.SaveFiles("agent", tree{"build/run": "1"})
-	f.requireRefusedImport("import .", "build/run: saved at position 3, and collides")
 }
 
 func TestImportReplacesADirectoryImportOfAnEarlierRelease(t *testing.T) {
@@ -192,7 +170,7 @@ func TestImportReplacesADirectoryImportOfAnEarlierRelease(t *testing.T) {
 func TestEditThatBlocksAnInterruptedImportCanBeExported(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1", "replaced": "1", "both": "1"})
 	f.commitEdits(tree{"deleted": absent, "replaced": absent, "both": "2"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true}))
 	for _, content := range []string{"first", "second"} {
 		f.SaveFiles("agent", tree{"both": content, "replaced/file": content})
 		f.requireRefusedPartialExport()
@@ -206,7 +184,7 @@ func TestExportRefusesAPartOfADirectoryImport(t *testing.T) {
 	f, first, second := startGitFixture(t, tree{"a": "1"}), t.TempDir(), t.TempDir()
 	files := campaigntest.GenerateManyFiles(300, "")
 	campaigntest.EditFiles(t, first, files)
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: first}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: first}))
 	campaigntest.EditFiles(t, second, tree{"other": "1"})
 	f.Run("import", second)
 	require.Contains(t, f.runCommand(1, "export . --branch night --at 2"), "--at 1")
@@ -240,6 +218,7 @@ func TestImportKeepsAnUndoneModeChangeThatUpstreamSquashed(t *testing.T) {
 		put := client.Put("script", []byte("1"), client.BaseVersion(f.GetHead())).WithMode(mode)
 		_, err = agent.Save(ctx, client.Change{Message: "Set the mode", Files: []client.Operation{put}})
 		require.NoError(t, err)
+		f.runCommand(0, "export . --branch night")
 	}
 	f.runGit("update-index", "--chmod=+x", "script")
 	f.runGit("commit", "-m", "Squash")

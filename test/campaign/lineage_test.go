@@ -78,12 +78,12 @@ func TestImportAppliesUpstreamDeletions(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1", "c": "1"})
 	f.SaveFiles("agent", tree{"c": "2", "own": "1"})
 	f.commitEdits(tree{"b": absent, "c": absent})
-	require.Contains(t, f.runCommand(1, "import ."), "c: saved at position 2")
+	f.requireConflicts("c")
 	f.SaveFiles("agent", tree{"c": "1"})
 
 	clone := t.TempDir()
 	f.runGit("clone", "--quiet", "--depth=1", "file://"+f.repository, clone)
-	require.Contains(t, f.RunIn(clone, 1, "import", ".").Stderr, "b: imported from another commit")
+	require.Contains(t, f.RunIn(clone, 1, "import", ".").Stderr, "--unshallow")
 
 	f.runCommand(0, "import .")
 	f.runCommand(0, "export . --branch night")
@@ -120,7 +120,6 @@ func TestImportKeepsUnexportedWork(t *testing.T) {
 	f := startGitFixture(t, tree{"edited": "1", "deleted": "1"})
 	f.commitEdits(tree{"upstream": "1"})
 	f.SaveFiles("agent", tree{"deleted": absent})
-	require.Contains(t, f.runCommand(1, "import ."), "deleted: deleted at position 2")
 	f.SaveFiles("agent", tree{"edited": "2", "created": "1"})
 	for _, commandLine := range []string{"import . --replace", "import . --replace --directory"} {
 		require.Contains(t, f.runCommand(1, commandLine),
@@ -142,12 +141,12 @@ func TestImportKeepsUnexportedWork(t *testing.T) {
 	}
 }
 
-// generateEdits adds, deletes and, if mayRewrite is set, rewrites files whose names start with prefix.
-func generateEdits(random *rand.Rand, files tree, prefix string, mayRewrite bool) tree {
+// generateEdits adds, deletes and rewrites files whose names start with prefix.
+func generateEdits(random *rand.Rand, files tree, prefix string) tree {
 	edits := tree{}
 	for range 2 {
 		path := fmt.Sprint(prefix, random.IntN(4))
-		if edits[path] = fmt.Sprintln(random.Int()); files[path] != "" && (!mayRewrite || random.IntN(2) == 0) {
+		if edits[path] = fmt.Sprintln(random.Int()); files[path] != "" && random.IntN(2) == 0 {
 			edits[path] = absent
 		}
 	}
@@ -169,17 +168,13 @@ func TestMergedExportsEqualMergedGitBranches(t *testing.T) {
 
 func (f *gitFixture) compareNightWithGit(random *rand.Rand) {
 	previous, replaces := gittest.ReadTree(f.T, f.repository), random.IntN(2) == 0
-	upstreamEdits := generateEdits(random, previous, "upstream", replaces)
+	upstreamEdits := generateEdits(random, previous, "upstream")
 	imported := f.commitEdits(upstreamEdits)
-	source := gittest.ReadTree(f.T, f.repository)
-	for path, content := range gittest.ReadTree(f.T, f.CreateCheckout()) {
-		replaces = replaces || source[path] != "" && source[path] != content
-	}
 	f.runCommand(0, fmt.Sprint("import . --jobs 1 --replace=", replaces))
 
 	f.runGit("checkout", "--quiet", "-B", "expected")
 	for range 2 {
-		edits := generateEdits(random, gittest.ReadTree(f.T, f.repository), "agent", true)
+		edits := generateEdits(random, gittest.ReadTree(f.T, f.repository), "agent")
 		f.SaveFiles("agent", edits)
 		f.commitEdits(edits)
 	}
@@ -204,7 +199,8 @@ func (f *gitFixture) compareNightWithGit(random *rand.Rand) {
 
 func TestImportAndExportReportIneffectiveArguments(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	for _, arguments := range []string{"--gitignore", "--force", "--ref=", "--tag=", "--agent="} {
+	for _, arguments := range []string{"--gitignore", "--force", "--ref=", "--tag=", "--agent=", "--on-conflict=ours", "--on-conflict=store --replace",
+		"--on-conflict=store --directory"} {
 		f.runCommand(2, "import . "+arguments)
 	}
 	for _, arguments := range []string{"--every 0", "--message=", "--parent=", "--parent main --root"} {

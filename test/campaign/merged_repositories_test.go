@@ -38,18 +38,17 @@ func TestImportAppliesDeletionsAfterUpstreamMergedTwoRepositories(t *testing.T) 
 	}
 }
 
-func TestImportDoesNotKeepAnotherRepositorysFileThatUpstreamSquashedAndDeleted(t *testing.T) {
-	for name, squashedContent := range map[string]string{"unedited": "1", "edited": "2"} {
-		t.Run(name, func(t *testing.T) {
+func TestImportDeletesAnotherRepositorysFileOnlyIfUpstreamHadItsContent(t *testing.T) {
+	for content, isDeleted := range map[string]bool{"1": true, "unrelated": false} {
+		t.Run(content, func(t *testing.T) {
 			f := startTwoRepositoryFixture(t)
-			f.commitEdits(tree{"lib/main": "1", "lib/old": squashedContent})
-			f.commitEdits(tree{"lib/old": absent})
-			if name == "edited" {
-				require.Contains(t, f.runCommand(1, "import ."), "lib/old: imported from another repository")
-				f.Run("rm", "lib/old", "--force", "--agent", "operator")
+			expected := f.readStore()
+			if isDeleted {
+				delete(expected, "lib/old")
 			}
-			f.runCommand(0, "import .")
-			require.Equal(t, tree{"app/main": "1", "app/old": "1", "lib/main": "1"}, f.readStore())
+			f.commitEdits(tree{"lib/main": "1", "lib/old": content})
+			f.commitEdits(tree{"lib/old": absent})
+			f.requireTreeAfterImport("", expected)
 		})
 	}
 }

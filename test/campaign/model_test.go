@@ -17,12 +17,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
 
 var modelSeedCount = flag.Uint64("model-seeds", 3, "the number of seeds of TestToolsDropNoWork")
-
-var advisedFlagsPattern = regexp.MustCompile(`repeat the \w+ with (--.*)`)
 
 // workModel gives every written line a unique text, so that it can be traced through moves, merges and imports.
 type workModel struct {
@@ -156,26 +154,10 @@ func (m *workModel) mergeBranch() {
 	m.runGit("reset", "--hard")
 }
 
-// killCommand returns once the git processes of the killed command have exited too, which closes the pipe that they inherit.
-func (m *workModel) killCommand(directory string, arguments []string) {
-	reader, writer, err := os.Pipe()
-	require.NoError(m.T, err)
-	defer reader.Close()
-	command := testcluster.NewCommand(m.T, testcluster.Invocation{Arguments: arguments, Directory: directory, Environment: m.GetEnvironment()})
-	command.ExtraFiles = []*os.File{writer}
-	require.NoError(m.T, command.Start())
-	writer.Close()
-	timer := time.AfterFunc(time.Duration(m.random.IntN(150))*time.Millisecond, func() { _ = command.Process.Kill() })
-	defer timer.Stop()
-	_ = command.Wait()
-	_, err = io.ReadAll(reader)
-	require.NoError(m.T, err)
-}
-
 // runAfterKill runs a command, in half of the cases after a run that is killed at a random time.
 func (m *workModel) runAfterKill(directory string, arguments ...string) testcluster.Result {
 	if m.random.IntN(2) == 0 {
-		m.killCommand(directory, arguments)
+		m.killCommand(m.random, directory, arguments...)
 	}
 	result := m.Invoke(testcluster.Invocation{Arguments: arguments, Directory: directory})
 	m.T.Logf("cutlog %s: exit code %d\n%s%s", arguments, result.ExitCode, result.Stdout, result.Stderr)
@@ -191,12 +173,17 @@ func (m *workModel) runWithRemedy(commandLine string) (advisedFlags string) {
 	}
 	require.Equal(m.T, head, m.GetHead())
 	require.Equal(m.T, refs, m.runGit("for-each-ref"))
-	if match := advisedCommandPattern.FindStringSubmatch(result.Stderr); match != nil {
-		m.runCommand(0, match[1])
-		m.exportedPosition = head
+	if advisedCommandPattern.MatchString(result.Stderr) && result.ExitCode != exitConflict {
+		if m.runAdvisedCommands(result.Stderr) != "" {
+			m.exportedPosition = head
+		}
 	}
-	require.Regexp(m.T, advisedFlagsPattern, result.Stderr)
-	advisedFlags = advisedFlagsPattern.FindStringSubmatch(result.Stderr)[1]
+	match := advisedFlagsPattern.FindStringSubmatch(result.Stderr)
+	if match == nil {
+		require.Contains(m.T, result.Stderr, "is unfinished")
+		return m.runWithRemedy(commandLine)
+	}
+	advisedFlags = match[1]
 	if advisedFlags == "--skip-unfinished-import" { // the branch may be refused independently
 		require.NotContains(m.T, commandLine, advisedFlags)
 		return m.runWithRemedy(commandLine + " " + advisedFlags)
@@ -217,7 +204,7 @@ func (m *workModel) runImport() { m.importMain(m.random.IntN(2) == 0, m.random.I
 func (m *workModel) importMain(replaces, isInterrupted bool) {
 	before := m.readStore()
 	if isInterrupted {
-		m.T.Log("interrupted import:", replaces, m.interruptImport(gitbridge.ImportOptions{Source: m.repository, Replace: replaces}))
+		m.T.Log("interrupted import:", replaces, m.interruptImport(gitimport.Options{Source: m.repository, Replace: replaces}))
 	} else if m.runWithRemedy(fmt.Sprint("import . --jobs 1 --replace=", replaces)) != "" {
 		replaces = true
 	}
@@ -279,4 +266,20 @@ func (m *workModel) runRevert() {
 		require.Contains(m.T, result.Stderr, "--force")
 		m.Run("revert", position, "--force")
 	}
+}
+
+// killCommand returns once the git processes of the killed command have exited too, which closes the pipe that they inherit.
+func (f *fixture) killCommand(random *rand.Rand, directory string, arguments ...string) {
+	reader, writer, err := os.Pipe()
+	require.NoError(f.T, err)
+	defer reader.Close()
+	command := testcluster.NewCommand(f.T, testcluster.Invocation{Arguments: arguments, Directory: directory, Environment: f.GetEnvironment()})
+	command.ExtraFiles = []*os.File{writer}
+	require.NoError(f.T, command.Start())
+	writer.Close()
+	timer := time.AfterFunc(time.Duration(random.IntN(150))*time.Millisecond, func() { _ = command.Process.Kill() })
+	defer timer.Stop()
+	_ = command.Wait()
+	_, err = io.ReadAll(reader)
+	require.NoError(f.T, err)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
 
 func TestReplaceKeepsFilesOutsideASparseCheckout(t *testing.T) {
@@ -45,7 +45,7 @@ func TestReplaceFromASparseCheckoutEndsNoInterruptedImport(t *testing.T) {
 			f := startGitFixture(t, tree{"app/a": "1"})
 			directory := f.CreateCheckout("--prefix", "app")
 			f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
-			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, AsDirectory: asDirectory}))
+			require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, AsDirectory: asDirectory, Replace: true}))
 			campaigntest.EditFiles(t, directory, tree{"app/a": "2"})
 			f.runCommand(0, "import "+directory+" --replace")
 			f.requireRefusedPartialExport()

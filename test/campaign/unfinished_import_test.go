@@ -1,17 +1,17 @@
 package campaign
 
 import (
-	"sync"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitbridge"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
 
 // requireRefusedPartialExport requires that an export to the branch night changes no ref, and that its remedy succeeds.
@@ -27,12 +27,10 @@ func TestExportKeepsACommitImportedAfterAnInterruptedDirectory(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
 	f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
 	campaigntest.EditFiles(t, f.repository, tree{"a-untracked": "1"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, AsDirectory: true}))
-	f.runCommand(0, "import .")
-	f.SaveFiles("agent", tree{"feature": "1"})
-	f.requireRefusedPartialExport()
-	require.Equal(t, "feature", f.runGit("diff", "--name-only", "main", "night"))
-	f.SaveFiles("agent", tree{"a-untracked": absent, "fix": "1"})
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, AsDirectory: true}))
+	f.requireRefusal(1, "import .", "repeat the import with --replace")
+	f.runCommand(0, "import . --replace")
+	f.SaveFiles("agent", tree{"feature": "1", "fix": "1"})
 	f.runCommand(0, "export . --branch night --every 1")
 	require.Equal(t, "feature\nfix", f.runGit("diff", "--name-only", "main", "night"))
 }
@@ -40,21 +38,21 @@ func TestExportKeepsACommitImportedAfterAnInterruptedDirectory(t *testing.T) {
 func TestExportKeepsADirectoryImportedAfterAnInterruptedCommit(t *testing.T) {
 	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
 	f.commitEdits(campaigntest.GenerateManyFiles(300, ""))
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
 	f.runCommand(0, "import . --directory --replace")
 	f.runCommand(0, "export . --branch night --every 1")
 	require.Empty(t, f.runGit("diff", "--name-only", "main", "night"))
 	require.Equal(t, "1", f.runGit("rev-list", "--count", "night"))
 }
 
-func TestImportAfterARevertedInterruptionIsCompleteOrRefused(t *testing.T) {
+func TestImportAfterARevertedInterruptionIsComplete(t *testing.T) {
 	for _, commandLine := range []string{"import .", "import . --replace"} {
 		t.Run(commandLine, func(t *testing.T) {
 			f, files := &gitFixture{startFixture(t), gittest.InitRepository(t)}, campaigntest.GenerateManyFiles(300, "")
 			f.commitEdits(files)
-			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+			require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
 			f.Run("revert", "--agent", "import", "--since", "0")
-			f.requireRefusedImport(commandLine, "deleted at position 2")
+			f.runCommand(0, commandLine)
 			require.Equal(t, files, f.readStore())
 		})
 	}
@@ -63,7 +61,7 @@ func TestImportAfterARevertedInterruptionIsCompleteOrRefused(t *testing.T) {
 func TestResumedReplaceMakesTheTreeEqualOrRefuses(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true}))
 	f.SaveFiles("agent", tree{"same": "agent", "created": "agent"})
 	f.requireRefusedImport("import . --replace", "created: saved at position 3\n  same: saved at position 3")
 	require.Equal(t, tree{"same": "1", "upstream": "2"}, f.readStore())
@@ -72,7 +70,7 @@ func TestResumedReplaceMakesTheTreeEqualOrRefuses(t *testing.T) {
 func TestExportContinuesAfterTheSkippedImportCompletesAtItsPosition(t *testing.T) {
 	f, directory := startGitFixture(t, tree{"a": "1"}), t.TempDir()
 	campaigntest.EditFiles(t, directory, campaigntest.GenerateManyFiles(300, ""))
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: directory}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: directory}))
 	f.SaveFiles("agent", tree{"notes": "1"})
 	f.requireRefusedPartialExport()
 	head, stored := f.GetHead(), f.readStore()
@@ -94,7 +92,7 @@ func TestExportContinuesAfterTheSkippedImportCompletesAtItsPosition(t *testing.T
 func TestReplaceSupersedesTheDeletionsOfAnInterruptedCommit(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "obsolete": "1"})
 	f.commitEdits(tree{"obsolete": absent, "b": "1"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true}))
 	f.runCommand(0, "import . --directory --replace")
 	f.SaveFiles("agent", tree{"notes": "1"})
 	f.runCommand(0, "export . --branch night --per-tag")
@@ -106,7 +104,7 @@ func TestReplaceSupersedesTheDeletionsOfAnInterruptedCommit(t *testing.T) {
 func TestPutWithoutAModeUndoesAnInterruptedImport(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "obsolete": "1"})
 	f.commitEdits(tree{"obsolete": absent, "b": "1"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true}))
 	ctx := testcluster.NewContext(t)
 	agent, err := f.Store.OpenAgent(ctx, "agent")
 	require.NoError(t, err)
@@ -119,7 +117,7 @@ func TestPutWithoutAModeUndoesAnInterruptedImport(t *testing.T) {
 func TestImportAdoptsAnEditedFileOfAnInterruptedCommit(t *testing.T) {
 	f, directory := startGitFixture(t, tree{"a": "1", "obsolete": "1"}), t.TempDir()
 	f.commitEdits(tree{"obsolete": absent, "b": "1"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true}))
 	f.SaveFiles("agent", tree{"obsolete": "2"})
 	campaigntest.EditFiles(t, directory, tree{"obsolete": "2"})
 	f.Run("import", directory)
@@ -129,41 +127,16 @@ func TestImportAdoptsAnEditedFileOfAnInterruptedCommit(t *testing.T) {
 func TestPlainImportFinishesAnInterruptedReplaceAndKeepsLaterEdits(t *testing.T) {
 	f := startGitFixture(t, tree{"deleted": "1", "same": "1", "upstream": "1"})
 	f.commitEdits(tree{"deleted": absent, "upstream": "2"})
-	require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository, Replace: true}))
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true}))
 	f.SaveFiles("agent", tree{"same": "agent", "created": "agent"})
-	require.Contains(t, f.runCommand(1, "import . --replace"), "without --replace")
+	f.requireRefusal(1, "import . --replace", "same: saved at position 3")
 	otherCommit := f.runGit("commit-tree", "-p", "main", "-m", "Other", "main^{tree}")
-	require.Contains(t, f.runCommand(1, "import . --ref "+otherCommit), "upstream: differs")
+	require.Contains(t, f.runCommand(1, "import . --ref "+otherCommit), "is unfinished")
 	f.runCommand(0, "import .")
 	require.Equal(t, tree{"same": "agent", "created": "agent", "upstream": "2"}, f.readStore())
 	require.Contains(t, f.runCommand(1, "import . --replace"), "same: saved at position 3")
 	f.runCommand(0, "export . --branch night")
 	require.Equal(t, "created\nsame", f.runGit("diff", "--name-only", "main", "night"))
-}
-
-func TestImportThatLosesAConflictIsRolledBack(t *testing.T) {
-	expected := tree{"deleted": "1", "directory/a": "1", "edited": "1", "file": "1", "shared": "1"}
-	f := startGitFixture(t, expected)
-	f.commitEdits(tree{"deleted": absent, "directory": absent, "file": absent})
-	f.commitEdits(tree{"created": "2", "directory": "2", "edited": "executable:2", "file/a": "2", "shared": "2"})
-	f.commitEdits(campaigntest.PrependDirectory("generated", campaigntest.GenerateManyFiles(300, "")))
-	saveEdit := sync.OnceFunc(func() { f.SaveFiles("agent", tree{"shared": "agent"}) })
-	_, err := gitbridge.Import(testcluster.NewContext(t), f.Store, control.NewClient(f.Connect("")), gitbridge.ImportOptions{
-		Source: f.repository, Replace: true, JobCount: 1, MarkProgress: func() {},
-		ReportProgress: func(progress gitbridge.ImportProgress) {
-			if progress.DoneFileCount > 0 {
-				saveEdit()
-			}
-		},
-	})
-	require.ErrorContains(t, err, `"shared" conflicts`)
-	expected["shared"] = "agent"
-	require.Equal(t, expected, f.readStore())
-	require.Contains(t, f.runCommand(1, "import . --replace"), "work on 1 files")
-	f.runCommand(0, "export . --branch night --every 1")
-	require.Equal(t, "shared", f.runGit("log", "--format=", "--name-only", "main..night"))
-	f.runCommand(0, "import . --replace")
-	f.requireRoundTrip(f.repository)
 }
 
 func TestAnotherRepositoryDoesNotCompleteAnInterruptedImport(t *testing.T) {
@@ -176,8 +149,10 @@ func TestAnotherRepositoryDoesNotCompleteAnInterruptedImport(t *testing.T) {
 			}
 			library.commitEdits(tree{"lib/b": "1"})
 			commit := f.commitEdits(tree{"app/old": absent, "app/new": "1"})
-			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
-			require.Regexp(t, "run that import again.*\n  app/old: .*"+commit, library.runCommand(1, "import ."))
+			require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
+			for _, source := range []string{".", library.createClone("--depth=1")} {
+				library.requireRefusal(1, "import "+source, "the import of commit "+commit)
+			}
 			f.runCommand(0, "import .")
 			library.runCommand(0, "import .")
 			require.Equal(t, tree{"app/main": "1", "app/new": "1", "lib/a": "1", "lib/b": "1"}, f.readStore())
@@ -185,15 +160,32 @@ func TestAnotherRepositoryDoesNotCompleteAnInterruptedImport(t *testing.T) {
 	}
 }
 
-func TestLaterCommitCompletesTheDeletionsOfAnInterruptedImport(t *testing.T) {
-	for _, cloneOption := range []string{"--depth=1", "--no-tags"} {
-		t.Run(cloneOption, func(t *testing.T) {
-			f := startGitFixture(t, tree{"main": "1", "old": "1"})
-			f.commitEdits(tree{"old": absent, "new": "1"})
-			require.Error(t, f.interruptImport(gitbridge.ImportOptions{Source: f.repository}))
-			f.commitEdits(tree{"later": "1"})
-			f.Run("import", f.createClone(cloneOption))
-			f.requireRoundTrip(f.repository)
-		})
-	}
+func TestLaterCommitWaitsForAnInterruptedImport(t *testing.T) {
+	f := startGitFixture(t, tree{"main": "1", "old": "1"})
+	f.commitEdits(tree{"old": absent, "new": "2"})
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
+	f.commitEdits(tree{"later": "3"})
+	f.requireRefusedImport("import .", "is unfinished")
+	f.requireRoundTrip(f.repository)
+}
+
+// The deletions of a large merge precede its puts, so for a while no file has the agent's edit of a renamed one.
+func TestInterruptedMergeOfManyFilesKeepsEveryEdit(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"old": text, "x": "x\n" + text, "y": "y\n" + text})
+	f.SaveFiles("agent", tree{"old": text + "before\n"})
+	expected := campaigntest.GenerateManyFiles(4200, "")
+	maps.Copy(expected, tree{"renamed": text, "x": "upstream\n" + text, "y": "upstream\n" + text})
+	campaigntest.EditFiles(t, f.repository, tree{"old": absent})
+	f.commitEdits(expected)
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
+	require.Equal(t, []string{"x", "y"}, slices.Sorted(maps.Keys(f.readStore())))
+	f.SaveFiles("agent", tree{"x": "x\n" + text + "after\n", "y": "agent\n" + text})
+	refusal := f.runCommand(exitConflict, "import .")
+	require.Regexp(t, "the import is unfinished.*\n  y: ", refusal)
+	f.runAdvisedCommands(refusal)
+	maps.Copy(expected, tree{"renamed": text + "before\n", "x": "upstream\n" + text + "after\n", "y": "agent\n" + text})
+	require.Equal(t, expected, f.readStore())
+	f.runCommand(0, "export . --branch night")
+	require.Equal(t, "renamed\nx\ny", f.runGit("diff", "--name-only", "main", "night"))
 }

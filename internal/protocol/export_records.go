@@ -1,0 +1,32 @@
+package protocol
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+)
+
+// The optional last part is reserved for an export that leaves out some changes, such as those outside a prefix.
+var exportTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-exported-([1-9]\d{0,18})(?:-[0-9a-z-]+)?$`)
+
+// ExportRecord says that Commit was made from the tree at Position. Its tag is at position 0, so it keeps no tree readable.
+type ExportRecord struct {
+	Commit   string
+	Position uint64
+}
+
+// FormatTagName returns git-COMMIT-exported-POSITION.
+func (r ExportRecord) FormatTagName() string {
+	return fmt.Sprintf("git-%s-exported-%d", r.Commit, r.Position)
+}
+
+// ParseExportRecords returns the export records among tags.
+func ParseExportRecords(tags []Tag) (records []ExportRecord) {
+	for _, tag := range tags {
+		if match := exportTagPattern.FindStringSubmatch(tag.Name); match != nil {
+			position, _ := strconv.ParseUint(match[2], 10, 64) // 19 digits fit
+			records = append(records, ExportRecord{match[1], position})
+		}
+	}
+	return records
+}

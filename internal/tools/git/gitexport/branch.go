@@ -1,0 +1,262 @@
+package gitexport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
+	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+)
+
+// branchState is where an export starts.
+type branchState struct {
+	// tip is the branch's commit, or "" if the branch does not exist.
+	tip string
+	// parent is the parent of the first new commit, and position is the last one that it covers.
+	parent   checkpoint
+	position uint64
+	// secondParent is tip, if parent does not descend from it.
+	secondParent string
+	// needsCommit means that parent is absent, has no position's tree, or lacks secondParent.
+	needsCommit bool
+	// trusted is an exact import, from which verification starts, or the zero checkpoint.
+	trusted checkpoint
+	// modes is the result of loadTipModes, or nil.
+	modes map[string]string
+}
+
+func (r *exportRun) getBranchRef() string { return gitrepo.BranchRefPrefix + r.options.Branch }
+
+// loadLineage returns the imports that the exported tree derives from. options.Parent replaces the recorded ones.
+func (r *exportRun) loadLineage(ctx context.Context) (lineage.Lineage, error) {
+	if r.options.Parent == "" {
+		return lineage.Parse(r.tags, r.options.Position), nil
+	}
+	commit, err := r.ResolveCommit(ctx, r.options.Parent)
+	if err == nil && commit == "" {
+		err = fmt.Errorf("--parent %q names no commit in %s", r.options.Parent, r.options.Repository)
+	}
+	record := protocol.ImportRecord{Commit: commit, State: protocol.ImportMixed}
+	return lineage.Lineage{Imports: []protocol.ImportRecord{record}, Newest: record}, err
+}
+
+func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
+	_, err := r.RunGit(ctx, "check-ref-format", r.getBranchRef())
+	if err != nil || r.options.Branch == "HEAD" || strings.HasPrefix(r.options.Branch, "-") {
+		return nil, fmt.Errorf("%q is not a valid branch name", r.options.Branch)
+	}
+	if r.branches, err = r.ListBranches(ctx); err != nil {
+		return nil, err
+	}
+	if target, err := r.QueryGit(ctx, "symbolic-ref", "--quiet", r.getBranchRef()); err != nil {
+		return nil, err
+	} else if target != "" {
+		return nil, r.newBranchError("is a symbolic ref to %s", target)
+	}
+	tip := r.branches[r.options.Branch]
+	branchBase, newest, err := r.walkBranch(ctx, tip)
+	if err != nil {
+		return nil, err
+	}
+	tipTree := &lineage.ExportedTree{Head: client.Head{Position: branchBase.Position}}
+	if newest != nil {
+		if tipTree, err = r.verifyPosition(ctx, newest); err != nil {
+			return nil, err
+		}
+	}
+	tipHead := tipTree.Head
+	base, err := r.selectBase(ctx, checkpoint{tip, tipHead}, branchBase)
+	if err != nil {
+		return nil, err
+	}
+	branch := &branchState{tip: tip, parent: checkpoint{commit: base.Commit}, position: base.Position, needsCommit: !lineage.IsExactImport(base)}
+	if lineage.IsExactImport(base) {
+		if branch.trusted, err = r.verifyImport(ctx, base); err != nil {
+			return nil, err
+		}
+		branch.parent = branch.trusted
+	} else if base.Commit == "" {
+		if branch.modes, err = r.loadTipModes(ctx, tip); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case tip != "" && base.Commit != branchBase.Commit:
+		branch.secondParent, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
+		branch.needsCommit = branch.needsCommit || branch.secondParent != ""
+	case newest != nil:
+		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
+		if base.Position > tipHead.Position { // the same commit was imported again
+			_, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
+		}
+	}
+	return branch, err
+}
+
+// selectBase returns the import that the new commits must descend from, or the zero record for a branch without one.
+func (r *exportRun) selectBase(
+	ctx context.Context, tip checkpoint, branchBase protocol.ImportRecord,
+) (none protocol.ImportRecord, err error) {
+	if r.options.AsRoot && branchBase.Commit != "" {
+		return none, fmt.Errorf("--root does not apply to branch %s, which descends from commit %s", r.options.Branch, branchBase.Commit)
+	}
+	if r.options.AsRoot {
+		return none, nil
+	}
+	newest := r.lineage.Newest
+	if err := r.checkLegacyImports(ctx); err != nil || newest.Commit == "" {
+		return none, err
+	}
+	if anyCommit, err := r.RunGit(ctx, "rev-list", "--all", "--max-count=1"); err != nil || anyCommit == "" {
+		return none, err
+	}
+	// A branch that was exported without a parent although the store had one stays a history of its own.
+	if tip.commit != "" && branchBase.Commit == "" && r.options.Parent == "" && r.lineage.Imports[0].Position <= tip.head.Position {
+		if mergeBase, err := r.FindMergeBase(ctx, tip.commit, newest.Commit); err != nil || mergeBase == "" {
+			return none, err
+		}
+	}
+	commit, err := r.ResolveCommit(ctx, newest.Commit)
+	if err == nil && commit == "" {
+		err = fmt.Errorf("%s lacks the imported commit %s; fetch it, or %s", r.options.Repository, newest.Commit, lineageRemedy)
+	}
+	return newest, err
+}
+
+// selectSecondParent continues a branch on a later import. If that commit does not descend from
+// tip, tip becomes a second parent, provided that the import kept all of the branch's changes.
+func (r *exportRun) selectSecondParent(
+	ctx context.Context, tip string, tipTree *lineage.ExportedTree, branchBase, base protocol.ImportRecord,
+) (string, error) {
+	mergeBase, err := r.FindMergeBase(ctx, tip, base.Commit)
+	if err != nil || mergeBase == tip {
+		return "", err
+	}
+	// An import that merges keeps the branch's changes, or what agents have made of them.
+	if position, exists := r.lineage.FindReplacePosition(); !exists || position < tipTree.Head.Position {
+		return tip, nil
+	}
+	changedFiles, err := r.listUnmergedFiles(ctx, checkpoint{tip, tipTree.Head}, branchBase.Commit, mergeBase)
+	if err != nil {
+		return "", err
+	}
+	exported, exportedErr := lineage.StatFiles(ctx, r.store.NewSnapshot(tipTree.Head.Position), changedFiles)
+	imported, importedErr := lineage.StatFiles(ctx, r.store.NewSnapshot(base.Position), changedFiles)
+	if err := cmp.Or(exportedErr, importedErr); err != nil {
+		return "", err
+	}
+	for index, entry := range exported {
+		if restored, isRestored := tipTree.Restored[entry.Path]; isRestored {
+			entry = restored
+		}
+		if !lineage.IsSameFile(entry, imported[index]) {
+			return "", r.newBranchError("is not merged into commit %s, whose import replaced its change to %q", base.Commit, entry.Path)
+		}
+	}
+	return tip, nil
+}
+
+// listUnmergedFiles returns every path that the branch changed after mergeBase. The net difference is not
+// enough: upstream may have taken one change by a squash merge or a cherry-pick, and not the one that undoes it.
+func (r *exportRun) listUnmergedFiles(ctx context.Context, tip checkpoint, branchBase, mergeBase string) ([]gitrepo.File, error) {
+	removed, added, err := r.ListTreeDifferences(ctx, cmp.Or(mergeBase, r.emptyTree), tip.commit)
+	if err != nil {
+		return nil, err
+	}
+	files, revisions := slices.Concat(removed, added), []string{"--first-parent", tip.commit}
+	if mergeBase != "" {
+		revisions = append(revisions, "^"+mergeBase)
+	}
+	for file, err := range r.ListCommittedFiles(ctx, revisions) {
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file)
+	}
+	// The first commit after a mixed import also undoes changes of its second parent, which its first parent never had.
+	start := r.lineage.FindImport(func(record protocol.ImportRecord) bool {
+		return record.Commit == branchBase && record.Position <= tip.head.Position
+	})
+	if start.State == protocol.ImportMixed && mergeBase == branchBase {
+		for difference, err := range r.store.NewSnapshot(start.Position).ListDifferences(ctx, tip.head.Position, "") {
+			if err != nil {
+				return nil, err
+			}
+			if lineage.HashEntry(difference.Old) != lineage.HashEntry(difference.New) {
+				files = append(files, gitrepo.File{Path: difference.Path})
+			}
+		}
+	}
+	slices.SortFunc(files, func(left, right gitrepo.File) int { return strings.Compare(left.Path, right.Path) })
+	return slices.CompactFunc(files, func(left, right gitrepo.File) bool { return left.Path == right.Path }), nil
+}
+
+// walkBranch follows the first parents of exported commits from tip down to an import or to the root, and returns the newest export.
+func (r *exportRun) walkBranch(ctx context.Context, tip string) (base protocol.ImportRecord, newest *lineage.ExportedCommit, err error) {
+	reader, err := r.OpenObjectReader(ctx)
+	if err != nil {
+		return base, nil, err
+	}
+	defer reader.Close()
+	for commit := tip; commit != ""; {
+		if base = r.lineage.FindImport(func(record protocol.ImportRecord) bool { return record.Commit == commit }); base.Commit != "" {
+			break
+		}
+		var exported *lineage.ExportedCommit
+		parseContent := func(_ int, content []byte) { exported = lineage.ParseExportedCommit(content) }
+		if err := reader.ReadObjects([]string{commit}, parseContent); err != nil {
+			return base, nil, err
+		}
+		if exported == nil {
+			return base, nil, r.newBranchError("has commit %s, which is neither an export nor imported at or before position %d",
+				commit, r.options.Position)
+		}
+		if commit = exported.FirstParent; newest == nil {
+			newest = exported
+		}
+		if newest.Position > r.options.Position {
+			return base, nil, r.newBranchError("is at position %d, after position %d", newest.Position, r.options.Position)
+		}
+	}
+	return base, newest, nil
+}
+
+func (r *exportRun) newBranchError(format string, arguments ...any) error {
+	return fmt.Errorf("branch %s %s; repeat the export with --branch %s", r.options.Branch, fmt.Sprintf(format, arguments...),
+		gitrepo.SelectUnusedBranch(r.branches, r.options.Position))
+}
+
+func (r *exportRun) verifyPosition(ctx context.Context, exported *lineage.ExportedCommit) (*lineage.ExportedTree, error) {
+	r.tipSkipsImport = len(exported.SkippedImports) > 0
+	tree, err := r.loadTree(ctx, exported.Position, exported.SkippedImports)
+	if err == nil && tree.Head.HistoryHash.String() != exported.HistoryHash {
+		err = r.newBranchError("was exported from another cluster: the history differs at position %d", exported.Position)
+	}
+	return tree, err
+}
+
+// moveBranch is a compare-and-swap, so a commit that was added in the meantime is never lost.
+func (r *exportRun) moveBranch(ctx context.Context, oldCommit, newCommit string) error {
+	if oldCommit == newCommit {
+		return nil
+	}
+	isInUse, err := r.IsBranchInUse(ctx, r.options.Branch)
+	if err != nil {
+		return err
+	}
+	if isInUse {
+		return r.newBranchError("is checked out or being rebased, and its working tree would no longer match it")
+	}
+	if _, err := r.RunGit(ctx, "update-ref", "--no-deref", "-m", "cutlog export", r.getBranchRef(), newCommit, oldCommit); err != nil {
+		return err
+	}
+	if err := r.SyncRef(ctx, r.getBranchRef()); err != nil {
+		r.addWarning("the branch was moved, but a power loss may undo that: %v", err)
+	}
+	return nil
+}

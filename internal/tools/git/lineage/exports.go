@@ -1,0 +1,121 @@
+package lineage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/gitrules"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
+)
+
+const exportRecordDirectory = "cutlog/exports-v1"
+
+// Export says that Commit was made from the tree at Position. A repository may lack the commit.
+type Export struct {
+	Commit   string
+	Position uint64
+	// HistoryHash is empty in a record of the store. Any other source may be of another cluster: see BelongsTo.
+	HistoryHash string
+	// IsRewritten means that Commit only quotes the trailers of the export, as a squash or a cherry-pick does.
+	IsRewritten bool
+}
+
+// BelongsTo reports whether the export is of the history that ends at snapshot.
+func (e Export) BelongsTo(ctx context.Context, store *client.Client, snapshot client.Snapshot) (bool, error) {
+	if isInRange := e.Position > 0 && e.Position <= snapshot.Position(); !isInRange || e.HistoryHash == "" {
+		return isInRange, nil
+	}
+	head, err := store.NewSnapshot(e.Position).GetHead(ctx)
+	return head.HistoryHash.String() == e.HistoryHash, err
+}
+
+// RecordExport records that commit has the tree of head: in the store or, with a token that may only read, in the git directory.
+func RecordExport(ctx context.Context, sequencers *control.Client, repository *gitrepo.Repository, commit string, head client.Head) error {
+	err := sequencers.PutImportTag(ctx, protocol.ExportRecord{Commit: commit, Position: head.Position}.FormatTagName(), 0)
+	if !errors.Is(err, client.ErrPermissionDenied) && !errors.Is(err, client.ErrLimitExceeded) {
+		return err
+	}
+	gitDirectory, err := repository.GetCommonDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	directory := filepath.Join(gitDirectory, exportRecordDirectory)
+	if err := os.MkdirAll(directory, 0o777); err != nil {
+		return err
+	}
+	trailers := fmt.Appendf(nil, TrailersFormat, head.Position, head.HistoryHash)
+	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d-%s", head.Position, commit)), trailers, 0o666)
+}
+
+// ListRecordedExports returns the exports that tags and the git directory of repository record.
+func ListRecordedExports(ctx context.Context, tags []client.Tag, repository *gitrepo.Repository) (exports []Export, _ error) {
+	for _, record := range protocol.ParseExportRecords(tags) {
+		exports = append(exports, Export{Commit: record.Commit, Position: record.Position})
+	}
+	gitDirectory, err := repository.GetCommonDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
+	directory := filepath.Join(gitDirectory, exportRecordDirectory)
+	records, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, record := range records {
+		trailers, err := os.ReadFile(filepath.Join(directory, record.Name()))
+		if err != nil {
+			return nil, err
+		}
+		if _, commit, _ := strings.Cut(record.Name(), "-"); gitrules.IsObjectID(commit) {
+			exports = append(exports, parseTrailers(commit, trailers, false)...)
+		}
+	}
+	return exports, nil
+}
+
+func parseTrailers(commit string, text []byte, isRewritten bool) (exports []Export) {
+	for _, match := range copiedTrailersPattern.FindAllSubmatch(text, -1) {
+		exported := newExportedCommit(nil, match[1], match[2])
+		exports = append(exports, Export{commit, exported.Position, exported.HistoryHash, isRewritten})
+	}
+	return exports
+}
+
+// ListCommittedExports returns the exports that are named by the trailers of the commits which Repository.ListCommits selects.
+// parents has the first parent of each exported commit.
+func ListCommittedExports(
+	ctx context.Context, repository *gitrepo.Repository, included, excluded []string, options ...string,
+) (exports []Export, parents map[string]bool, _ error) {
+	commits, err := repository.ListCommits(ctx, included, excluded, append(options, "--grep=Cutlog-Position: ")...)
+	if err != nil || len(commits) == 0 {
+		return nil, nil, err
+	}
+	reader, err := repository.OpenObjectReader(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reader.Close()
+	var commitIDs []string
+	for _, commit := range commits {
+		commitIDs = append(commitIDs, commit.ID)
+	}
+	parents = map[string]bool{}
+	err = reader.ReadObjects(commitIDs, func(index int, content []byte) {
+		exported := ParseExportedCommit(content)
+		if exported == nil {
+			exports = append(exports, parseTrailers(commitIDs[index], content, true)...)
+			return
+		}
+		exports = append(exports, Export{Commit: commitIDs[index], Position: exported.Position, HistoryHash: exported.HistoryHash})
+		parents[exported.FirstParent] = true
+	})
+	return exports, parents, err
+}

@@ -1,0 +1,383 @@
+package storemerge
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/git/treemerge"
+)
+
+// maxOlderExports bounds the recorded exports from before the last import that a merge considers, and separately
+// those that only trailers name. Each costs a read of the changed paths, and possibly a merge for each import since.
+const maxOlderExports = 32
+
+// The reasons for which FindBases refuses a source.
+var (
+	ErrShallowClone = errors.New("the clone is shallow, and lacks commits since the last import")
+	ErrOtherHistory = errors.New("the source does not descend from the imported commit")
+)
+
+// ancestor is a commit that both sides descend from: the source in git, and the store from position on.
+type ancestor struct {
+	commit   string
+	position uint64
+	// record is zero for a merged export.
+	record protocol.ImportRecord
+}
+
+// Bases are the records that relate a snapshot to the source.
+type Bases struct {
+	// HasOtherRepository means that the tree has an import which the source does not descend from.
+	HasOtherRepository bool
+
+	merger   *Merger
+	snapshot client.Snapshot
+	lineage  lineage.Lineage
+	// ancestors are the imports and the merged exports in the source's history, oldest first.
+	ancestors []ancestor
+	// exports are the positions whose trees may have reached upstream without their commits, oldest first.
+	exports []uint64
+	// trees caches getTree by the number of ancestors.
+	trees map[int]string
+}
+
+// FindBases fails with ErrShallowClone or ErrOtherHistory unless git shows what the source has changed since its last import.
+func (m *Merger) FindBases(ctx context.Context, tags []client.Tag, imports lineage.Lineage, snapshot client.Snapshot) (*Bases, error) {
+	bases := &Bases{merger: m, snapshot: snapshot, lineage: imports, trees: map[int]string{}}
+	records := imports.ListImportsSinceReplace()
+	var commits []string
+	for _, record := range records {
+		commits = append(commits, record.Commit)
+	}
+	isAncestor, err := m.findAncestors(ctx, commits)
+	if err != nil {
+		return nil, err
+	}
+	var otherRecords []protocol.ImportRecord
+	for _, record := range records {
+		if isAncestor[record.Commit] {
+			bases.ancestors, otherRecords = append(bases.ancestors, ancestor{record.Commit, record.Position, record}), nil
+			bases.HasOtherRepository = bases.HasOtherRepository && !lineage.IsExactImport(record)
+			continue
+		}
+		if bases.HasOtherRepository = true; lineage.IsExactImport(record) { // no file of an earlier import remained
+			bases.ancestors, otherRecords = nil, nil
+		}
+		otherRecords = append(otherRecords, record)
+	}
+	if err := bases.checkShallowClone(ctx); err != nil {
+		return nil, err
+	}
+	for _, record := range slices.Backward(otherRecords) {
+		if err := bases.checkOtherRepository(ctx, record); err != nil {
+			return nil, err
+		}
+	}
+	if len(bases.ancestors) == 0 && len(records) > 0 {
+		if err := bases.checkDisjointPaths(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return bases, bases.loadExports(ctx, tags)
+}
+
+// findAncestors maps those of commits that the repository has to whether the source descends from them.
+func (m *Merger) findAncestors(ctx context.Context, commits []string) (map[string]bool, error) {
+	commits = slices.DeleteFunc(slices.Clone(commits), func(commit string) bool { return len(commit) != len(m.source.ID) })
+	sizes, err := m.GetSizes(ctx, commits)
+	if err != nil {
+		return nil, err
+	}
+	isAncestor := map[string]bool{}
+	for commit := range sizes {
+		isAncestor[commit] = true
+	}
+	others, err := m.ListCommits(ctx, slices.Collect(maps.Keys(sizes)), []string{m.source.ID})
+	for _, commit := range others {
+		if isAncestor[commit.ID] {
+			isAncestor[commit.ID] = false
+		}
+	}
+	return isAncestor, err
+}
+
+func listCommitIDs(ancestors []ancestor) (commits []string) {
+	for _, listed := range ancestors {
+		commits = append(commits, listed.commit)
+	}
+	return commits
+}
+
+// checkShallowClone requires that each line of the source's history ends at an import. A missing commit may be an import or an export.
+func (b *Bases) checkShallowClone(ctx context.Context) error {
+	if isShallow, err := b.merger.IsShallow(ctx); err != nil || !isShallow || len(b.lineage.Imports) == 0 {
+		return err
+	}
+	boundary, err := b.merger.ListCommits(ctx, []string{b.merger.source.ID}, listCommitIDs(b.ancestors), "--max-parents=0")
+	if len(boundary) > 0 {
+		return ErrShallowClone
+	}
+	return err
+}
+
+// checkOtherRepository requires that record, which is newer than every ancestor, shares no history with the source.
+// A clone lacks the commits of another repository, and also those that a force push removed. Root records tell them apart.
+func (b *Bases) checkOtherRepository(ctx context.Context, record protocol.ImportRecord) error {
+	roots := b.lineage.RootCommits[record.Commit]
+	refusal := fmt.Errorf("%w %s", ErrOtherHistory, record.Commit)
+	if len(b.ancestors) > 0 && len(roots) == 0 || slices.ContainsFunc(b.listRecordedRoots(), func(root string) bool {
+		return slices.Contains(roots, root)
+	}) {
+		return refusal
+	}
+	for _, commit := range append([]string{record.Commit}, roots...) {
+		if mergeBase, err := b.merger.FindMergeBase(ctx, b.merger.source.ID, commit); err != nil {
+			return err
+		} else if mergeBase != "" {
+			return refusal
+		}
+	}
+	return nil
+}
+
+// checkDisjointPaths requires that a repository which is new to the tree has none of its paths. Otherwise it may be a rewritten history.
+func (b *Bases) checkDisjointPaths(ctx context.Context) error {
+	paths, err := b.merger.ListChangedPaths(ctx, b.merger.EmptyTree, b.merger.SourceTree)
+	if err != nil {
+		return err
+	}
+	stored, err := b.merger.statPaths(ctx, b.merger.store.NewSnapshot(b.lineage.Newest.Position), paths)
+	if index := slices.IndexFunc(stored, func(entry client.Entry) bool { return entry.Version != 0 }); index >= 0 {
+		return fmt.Errorf("%w %s, and both have the path %q", ErrOtherHistory, b.lineage.Newest.Commit, stored[index].Path)
+	}
+	return err
+}
+
+func (b *Bases) listRecordedRoots() (roots []string) {
+	for _, listed := range b.ancestors {
+		roots = append(roots, b.lineage.RootCommits[listed.commit]...)
+	}
+	slices.Sort(roots)
+	return slices.Compact(roots)
+}
+
+// ListRoots returns commits that identify the source's repository. Only its first call for a repository reads the whole history.
+func (b *Bases) ListRoots(ctx context.Context) ([]string, error) {
+	roots := b.listRecordedRoots()
+	if len(roots) > 0 {
+		return roots, nil
+	}
+	commits, err := b.merger.ListCommits(ctx, []string{b.merger.source.ID}, nil, "--max-parents=0")
+	for _, commit := range commits {
+		roots = append(roots, commit.ID)
+	}
+	return roots, err
+}
+
+// loadExports adds the merged exports to b.ancestors, and the others to b.exports.
+func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
+	source := b.merger.source
+	recorded, recordedErr := lineage.ListRecordedExports(ctx, tags, source.Repository)
+	merged, parents, mergedErr := lineage.ListCommittedExports(ctx, source.Repository, []string{source.ID}, listCommitIDs(b.ancestors))
+	unmerged, _, unmergedErr := lineage.ListCommittedExports(ctx, source.Repository, nil, []string{source.ID}, "--all")
+	if err := cmp.Or(recordedErr, mergedErr, unmergedErr); err != nil {
+		return err
+	}
+	// Upstream may also have taken the files of an imported directory, or of another repository.
+	for _, record := range protocol.ParseImportRecords(tags) {
+		isAncestor := slices.ContainsFunc(b.ancestors, func(listed ancestor) bool { return listed.commit == record.Commit })
+		if record.Directory != "" && record.State == protocol.ImportExact || b.HasOtherRepository && lineage.IsCommitImport(record) && !isAncestor {
+			unmerged = append(unmerged, lineage.Export{Position: record.Position})
+		}
+	}
+	unmerged = append(unmerged, slices.DeleteFunc(slices.Clone(merged), func(export lineage.Export) bool { return !export.IsRewritten })...)
+	merged = slices.DeleteFunc(merged, func(export lineage.Export) bool { return export.IsRewritten || parents[export.Commit] })
+	var lastImportPosition uint64
+	if len(b.ancestors) > 0 {
+		lastImportPosition = b.ancestors[len(b.ancestors)-1].position
+	}
+	recorded, recordedErr = b.selectExports(ctx, recorded, lastImportPosition)
+	merged, mergedErr = b.selectExports(ctx, merged, 0)
+	unmerged, unmergedErr = b.selectExports(ctx, unmerged, lineage.UnboundedPosition)
+	var commits []string
+	for _, export := range recorded {
+		commits = append(commits, export.Commit)
+	}
+	isAncestor, err := b.merger.findAncestors(ctx, commits)
+	for _, export := range merged {
+		isAncestor[export.Commit] = true
+	}
+	for _, export := range slices.Concat(recorded, merged) {
+		if isAncestor[export.Commit] {
+			b.ancestors = append(b.ancestors, ancestor{commit: export.Commit, position: export.Position})
+		} else {
+			unmerged = append(unmerged, export)
+		}
+	}
+	slices.SortStableFunc(b.ancestors, func(left, right ancestor) int { return cmp.Compare(left.position, right.position) })
+	for _, export := range unmerged {
+		b.exports = append(b.exports, export.Position)
+	}
+	slices.Sort(b.exports)
+	b.exports = slices.Compact(b.exports)
+	return cmp.Or(recordedErr, mergedErr, unmergedErr, err)
+}
+
+// selectExports returns those of exports that the snapshot descends from: all after minPosition, and maxOlderExports more positions.
+// The snapshot does not descend from an export whose changes an import with --replace may have removed.
+func (b *Bases) selectExports(ctx context.Context, exports []lineage.Export, minPosition uint64) (selected []lineage.Export, _ error) {
+	replacePosition, _ := b.lineage.FindReplacePosition()
+	slices.SortFunc(exports, func(left, right lineage.Export) int { return cmp.Compare(right.Position, left.Position) })
+	olderPositions := map[uint64]bool{}
+	for _, export := range exports {
+		if export.Position <= replacePosition || len(olderPositions) == maxOlderExports {
+			break
+		}
+		if isOwn, err := export.BelongsTo(ctx, b.merger.store, b.snapshot); err != nil {
+			return nil, err
+		} else if isOwn {
+			if selected = append(selected, export); export.Position <= minPosition {
+				olderPositions[export.Position] = true
+			}
+		}
+	}
+	return selected, nil
+}
+
+// findCommonPosition returns a position whose tree the merge base descends from, as far as the records show one.
+func (b *Bases) findCommonPosition() uint64 {
+	for index, listed := range slices.Backward(b.ancestors) {
+		if listed.record.State == protocol.ImportExact || index == 0 { // the record of a merged export is zero
+			return listed.position
+		}
+	}
+	if len(b.exports) > 0 {
+		return b.exports[0]
+	}
+	return b.snapshot.Position()
+}
+
+// listHeads returns the ancestors up to position that no newer one descends from, newest first.
+func (b *Bases) listHeads(ctx context.Context, position uint64) (heads []string, _ error) {
+	var candidates []string
+	var isReplaced bool
+	for _, listed := range slices.Backward(b.ancestors) {
+		if listed.position <= position && (!isReplaced || listed.record.Commit == "") {
+			candidates, isReplaced = append(candidates, listed.commit), isReplaced || lineage.IsExactImport(listed.record)
+		}
+	}
+	for len(candidates) > 0 {
+		heads, candidates = append(heads, candidates[0]), candidates[1:]
+		commits, err := b.merger.ListCommits(ctx, candidates, heads)
+		if err != nil {
+			return nil, err
+		}
+		isUnreached := map[string]bool{}
+		for _, commit := range commits {
+			isUnreached[commit.ID] = true
+		}
+		candidates = slices.DeleteFunc(candidates, func(commit string) bool { return !isUnreached[commit] })
+	}
+	return heads, nil
+}
+
+func (b *Bases) countAncestors(position uint64) int {
+	if index := slices.IndexFunc(b.ancestors, func(listed ancestor) bool { return listed.position > position }); index >= 0 {
+		return index
+	}
+	return len(b.ancestors)
+}
+
+// getTree returns the merge base of the source and the store at position.
+func (b *Bases) getTree(ctx context.Context, position uint64) (string, error) {
+	count := b.countAncestors(position)
+	if tree, isCached := b.trees[count]; isCached {
+		return tree, nil
+	}
+	heads, err := b.listHeads(ctx, position)
+	if err == nil {
+		b.trees[count], err = b.merger.mergeCommits(ctx, heads)
+	}
+	return b.trees[count], err
+}
+
+// mergeCommits returns git's virtual merge base of commits, except that the earlier of them wins a conflict.
+// Upstream has resolved that conflict itself, and its resolution is a change from the store's newer state.
+func (m *Merger) mergeCommits(ctx context.Context, commits []string) (string, error) {
+	if len(commits) == 0 {
+		return m.EmptyTree, nil
+	}
+	trees, err := m.GetTrees(ctx, commits...)
+	if err != nil {
+		return "", err
+	}
+	merged := treemerge.Result{Tree: trees[0]}
+	for index := 1; index < len(commits); index++ {
+		mergeBases, err := m.QueryGit(ctx, slices.Concat([]string{"merge-base", "--all", commits[index]}, commits[:index])...)
+		if err != nil {
+			return "", err
+		}
+		base, err := m.mergeCommits(ctx, strings.Fields(mergeBases))
+		if err != nil {
+			return "", err
+		}
+		merge := treemerge.Merge{Base: base, Ours: merged.Tree, Theirs: trees[index], Winner: treemerge.Ours}
+		if merged, err = m.MergeTrees(ctx, merge); err != nil {
+			return "", err
+		}
+	}
+	return merged.Tree, nil
+}
+
+// GetLastImport returns the newest imported commit that the source descends from and its tree, or "" and the empty tree.
+func (b *Bases) GetLastImport(ctx context.Context) (commit string, tree string, _ error) {
+	for _, listed := range slices.Backward(b.ancestors) {
+		if listed.record.Commit != "" {
+			trees, err := b.merger.GetTrees(ctx, listed.commit)
+			if err != nil {
+				return "", "", err
+			}
+			return listed.commit, trees[0], nil
+		}
+	}
+	return "", b.merger.EmptyTree, nil
+}
+
+// ComputeSourceDigest derives the source's tree digest from that of an earlier import. isKnown is false if none is at hand.
+func (b *Bases) ComputeSourceDigest(ctx context.Context) (digest client.Hash, isKnown bool, err error) {
+	m, trees := b.merger, []string{b.merger.EmptyTree}
+	isKnown = true
+	for _, listed := range slices.Backward(b.ancestors) {
+		if listed.record.Commit == "" {
+			continue
+		}
+		if lineage.IsExactImport(listed.record) {
+			var head client.Head
+			head, err = m.store.NewSnapshot(listed.position).GetHead(ctx)
+			digest, isKnown = head.TreeDigest, true
+		} else if digest, isKnown = m.source.ReadCachedDigest(ctx, listed.commit); !isKnown {
+			continue
+		}
+		if err == nil {
+			trees, err = m.GetTrees(ctx, listed.commit)
+		}
+		break
+	}
+	if err != nil || !isKnown {
+		return digest, false, err
+	}
+	removed, added, err := m.ListTreeDifferences(ctx, trees[0], m.SourceTree)
+	if err := cmp.Or(err, m.FetchDifferences(ctx, trees[0], m.SourceTree)); err != nil {
+		return digest, false, err
+	}
+	difference, err := m.ComputeDigestChange(ctx, removed, added)
+	return digest.Add(difference), err == nil, err
+}

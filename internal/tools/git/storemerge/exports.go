@@ -1,0 +1,276 @@
+package storemerge
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
+	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/git/treemerge"
+)
+
+// A squash, a rebase or a cherry-pick takes an export's changes without its commit. Where a commit of upstream
+// has all of an export's changes to a file, the exported version is that file's merge base, as after `git merge`.
+// For the other files, the result must keep what agents have changed since the export.
+
+// maxCandidateCommits bounds the commits, besides the source, that are tested for the changes of one export.
+const maxCandidateCommits = 4
+
+// exportedTree is the merge base with the changes of an export that upstream is not known to have.
+type exportedTree struct {
+	position uint64
+	tree     string
+}
+
+// upstreamHistory is the source's first parents that descend from the merge base, oldest first.
+type upstreamHistory struct {
+	trees []string
+	// writes maps a path to its versions in those commits. The first commit is compared with the merge base.
+	writes map[string][]upstreamWrite
+	// baseIndexes maps a path to the commit that had the exported version which is now its merge base.
+	baseIndexes map[string]int
+}
+
+type upstreamWrite struct {
+	commitIndex int
+	file        gitrepo.File
+}
+
+// listWrites returns the versions of path that are not older than its merge base.
+func (h *upstreamHistory) listWrites(path string) []upstreamWrite {
+	return slices.DeleteFunc(slices.Clone(h.writes[path]), func(write upstreamWrite) bool { return write.commitIndex < h.baseIndexes[path] })
+}
+
+func (m *Merger) loadUpstreamHistory(ctx context.Context, bases *Bases, base string) (*upstreamHistory, error) {
+	history := &upstreamHistory{writes: map[string][]upstreamWrite{}, baseIndexes: map[string]int{}}
+	if len(bases.exports) == 0 {
+		return history, nil
+	}
+	commits, err := m.listNewCommits(ctx, bases)
+	if err != nil {
+		return nil, err
+	}
+	if history.trees, err = m.GetTrees(ctx, commits...); err != nil {
+		return nil, err
+	}
+	err = m.VisitTreeChanges(ctx, append([]string{base}, history.trees...), func(index int, file gitrepo.File) {
+		history.writes[file.Path] = append(history.writes[file.Path], upstreamWrite{index, file})
+	})
+	return history, err
+}
+
+// listNewCommits returns the commits of upstreamHistory. The last is the source.
+func (m *Merger) listNewCommits(ctx context.Context, bases *Bases) ([]string, error) {
+	heads, err := bases.listHeads(ctx, lineage.UnboundedPosition)
+	firstParents, headCounts := map[string]string{}, map[string]int{}
+	for _, head := range heads {
+		descendants, err := m.ListCommits(ctx, []string{m.source.ID}, []string{head}, "--ancestry-path")
+		if err != nil {
+			return nil, err
+		}
+		for _, commit := range descendants {
+			firstParents[commit.ID] = commit.Parents[0]
+			headCounts[commit.ID]++
+		}
+	}
+	commits := []string{m.source.ID}
+	for commit := firstParents[m.source.ID]; commit != "" && headCounts[commit] == len(heads); commit = firstParents[commit] {
+		commits = append(commits, commit)
+	}
+	slices.Reverse(commits)
+	return commits, err
+}
+
+// applyExports advances base to the exported versions that upstream has had, and returns the exports of which more remains.
+func (m *Merger) applyExports(
+	ctx context.Context, bases *Bases, base string, paths map[string]bool, upstream *upstreamHistory,
+) (_ string, remaining []exportedTree, _ error) {
+	var exports []exportedTree
+	var advancedBases []string
+	initialBase := base
+	for _, position := range bases.exports {
+		tree, err := m.rebaseExport(ctx, bases, position, paths)
+		if err != nil {
+			return "", nil, err
+		}
+		// An export that has the initial base undoes an earlier one, which matters only if that one has advanced the base.
+		if tree == "" && base == initialBase {
+			continue
+		}
+		tree = cmp.Or(tree, initialBase)
+		if base, err = m.advanceBase(ctx, base, tree, upstream); err != nil {
+			return "", nil, err
+		}
+		exports, advancedBases = append(exports, exportedTree{position, tree}), append(advancedBases, base)
+	}
+	for index, export := range exports {
+		// A later export that upstream has had settles the hunks that it changed.
+		merged, err := m.MergeTrees(ctx, treemerge.Merge{Base: advancedBases[index], Ours: base, Theirs: export.tree, Winner: treemerge.Ours})
+		if err != nil {
+			return "", nil, err
+		}
+		if merged.Tree != base {
+			remaining = append(remaining, exportedTree{export.position, merged.Tree})
+		}
+	}
+	return base, remaining, nil
+}
+
+// rebaseExport returns the tree of position, moved across each later import and merged export. A hunk that one
+// of those changed is settled, and takes its version. The result is "" if no change of the export remains.
+func (m *Merger) rebaseExport(ctx context.Context, bases *Bases, position uint64, paths map[string]bool) (string, error) {
+	base, baseErr := bases.getTree(ctx, position)
+	finalBase, finalErr := bases.getTree(ctx, lineage.UnboundedPosition)
+	if err := cmp.Or(baseErr, finalErr); err != nil {
+		return "", err
+	}
+	paths, err := m.addRenameSources(ctx, paths, base, finalBase)
+	if err != nil {
+		return "", err
+	}
+	// A shallow clone may lack the import that the export started from. The store has that tree, with agents' earlier edits.
+	if record := bases.lineage.FindImportAt(position); base == m.EmptyTree && record.Commit != "" && len(bases.ancestors) > 0 {
+		if base, err = m.overlayStore(ctx, finalBase, m.store.NewSnapshot(record.Position), paths); err != nil {
+			return "", err
+		}
+	}
+	tree, err := m.overlayStore(ctx, base, m.store.NewSnapshot(position), paths)
+	for _, later := range bases.ancestors[bases.countAncestors(position):] {
+		if err != nil || tree == base {
+			break
+		}
+		merge := treemerge.Merge{Base: base, Theirs: tree, Winner: treemerge.Ours}
+		if merge.Ours, err = bases.getTree(ctx, later.position); err != nil {
+			break
+		}
+		var merged treemerge.Result
+		merged, err = m.MergeTrees(ctx, merge)
+		base, tree = merge.Ours, merged.Tree
+		m.markProgress()
+	}
+	if tree == base {
+		return "", err
+	}
+	return tree, err
+}
+
+// addRenameSources returns paths and, if one of them is new in newTree, the paths that it may have had in oldTree.
+func (m *Merger) addRenameSources(ctx context.Context, paths map[string]bool, oldTree, newTree string) (map[string]bool, error) {
+	if oldTree == newTree || oldTree == m.EmptyTree {
+		return paths, nil
+	}
+	extended, hasNewPath := maps.Clone(paths), false
+	for sides, err := range m.StreamDifferences(ctx, "", "--diff-filter=AD", oldTree, newTree, "--") {
+		if err != nil {
+			return nil, err
+		}
+		if path := sides[0].Path; sides[0].Mode != 0 {
+			extended[path] = true
+		} else if paths[path] {
+			hasNewPath = true
+		}
+	}
+	if hasNewPath {
+		return extended, nil
+	}
+	return paths, nil
+}
+
+// advanceBase returns base with each file of export whose changes a commit of upstream has.
+func (m *Merger) advanceBase(ctx context.Context, base, export string, upstream *upstreamHistory) (string, error) {
+	var advanced, pending []gitrepo.File
+	fileCounts := map[int]int{}
+	for sides, err := range m.StreamDifferences(ctx, "", base, export, "--") {
+		if err != nil {
+			return "", err
+		}
+		file, writes := sides[1], upstream.listWrites(sides[1].Path)
+		// A deletion may be half of a rename, so only a merge shows that both sides mean the same.
+		if index := slices.IndexFunc(writes, func(write upstreamWrite) bool { return write.file == file }); index >= 0 && file.Mode != 0 {
+			advanced, upstream.baseIndexes[file.Path] = append(advanced, file), writes[index].commitIndex
+		} else if len(writes) > 0 {
+			pending = append(pending, file)
+		}
+		for _, write := range writes {
+			fileCounts[write.commitIndex]++
+		}
+	}
+	// A squash changes more of the export's files than other commits do.
+	candidates := slices.SortedFunc(maps.Keys(fileCounts), func(left, right int) int {
+		return cmp.Or(cmp.Compare(fileCounts[right], fileCounts[left]), cmp.Compare(left, right))
+	})
+	candidates = append(candidates[:min(len(candidates), maxCandidateCommits)], len(upstream.trees)-1)
+	slices.Sort(candidates)
+	for _, commitIndex := range slices.Compact(candidates) {
+		if len(pending) == 0 {
+			break
+		}
+		hasChange, err := m.findContainedChanges(ctx, base, upstream.trees[commitIndex], export)
+		if err != nil {
+			return "", err
+		}
+		pending = slices.DeleteFunc(pending, func(file gitrepo.File) bool {
+			isContained := upstream.listWrites(file.Path)[0].commitIndex <= commitIndex && hasChange(file.Path)
+			if isContained {
+				advanced, upstream.baseIndexes[file.Path] = append(advanced, file), commitIndex
+			}
+			return isContained
+		})
+	}
+	return m.EditTree(ctx, base, advanced)
+}
+
+// findContainedChanges returns a function that reports whether merging export into tree would leave a path as it is.
+func (m *Merger) findContainedChanges(ctx context.Context, base, tree, export string) (func(path string) bool, error) {
+	_, isChanged, err := m.listMergeEffects(ctx, treemerge.Merge{Base: base, Ours: tree, Theirs: export})
+	if err != nil {
+		return nil, err
+	}
+	// The change to a path that tree has deleted may have followed a rename to any of its new paths.
+	isDeleted, changesNewPath := map[string]bool{}, false
+	for sides, err := range m.StreamDifferences(ctx, "", "--diff-filter=AD", base, tree, "--") {
+		if err != nil {
+			return nil, err
+		}
+		isDeleted[sides[0].Path] = sides[1].Mode == 0
+		changesNewPath = changesNewPath || sides[0].Mode == 0 && isChanged[sides[0].Path]
+	}
+	return func(path string) bool { return !isChanged[path] && (!isDeleted[path] || !changesNewPath) }, nil
+}
+
+// listMergeEffects returns the merged tree, and the paths that conflict or at which it differs from merge.Ours.
+func (m *Merger) listMergeEffects(ctx context.Context, merge treemerge.Merge) (tree string, paths map[string]bool, _ error) {
+	merged, err := m.MergeTrees(ctx, merge)
+	if err != nil {
+		return "", nil, err
+	}
+	if paths, err = m.ListChangedPaths(ctx, merge.Ours, merged.Tree); err != nil {
+		return "", nil, err
+	}
+	for path := range describeConflicts(merged.Conflicts) {
+		paths[path] = true
+	}
+	m.markProgress()
+	return merged.Tree, paths, nil
+}
+
+// checkExport adds to conflicts the paths at which result lacks a change that agents made after export.
+// It returns result, with those changes if the store wins.
+func (m *Merger) checkExport(
+	ctx context.Context, export exportedTree, storeTree, result string, conflicts map[string]Conflict,
+) (string, error) {
+	merge := treemerge.Merge{Base: export.tree, Ours: result, Theirs: storeTree, Winner: treemerge.Theirs}
+	restored, paths, err := m.listMergeEffects(ctx, merge)
+	reason := fmt.Sprintf("the source changes what agents changed or reverted after the export of position %d", export.position)
+	for path := range paths {
+		conflicts[path] = cmp.Or(conflicts[path], Conflict{Path: path, Reason: reason, ExportPosition: export.position})
+	}
+	if m.Winner == protocol.StoreWins {
+		return restored, err
+	}
+	return result, err
+}

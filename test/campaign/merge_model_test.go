@@ -1,0 +1,426 @@
+package campaign
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
+)
+
+var (
+	mergeSeedCount = flag.Uint64("merge-seeds", 4, "the number of seeds of TestImportMergesAsUpstreamAndAgentsWrote")
+	firstMergeSeed = flag.Uint64("first-merge-seed", 0, "the first of those seeds")
+)
+
+const (
+	mergeModelSteps = 70
+	// maxRefusedShare bounds the imports that end in a conflict. A third of the edits is near the previous one, of either side.
+	maxRefusedShare = 0.3
+)
+
+// repeatedLines occur many times in each file. Every other line is unique, so that it can be traced through renames and merges.
+var repeatedLines = []string{"}\n", "\n"}
+
+// lineChange is the addition or the removal of a unique line.
+type lineChange struct {
+	line    string
+	isAdded bool
+}
+
+// mergeModel interleaves agents, upstream, exports and imports, and checks each change of an import against who wrote which line.
+type mergeModel struct {
+	*gitFixture
+	random *rand.Rand
+	// onlyMerges means that exports reach upstream with their commits, so git alone can compute what an import must give.
+	onlyMerges bool
+	nameCount  int
+	lastPath   string
+	lastLine   int
+	// checkedPosition is the last one that applyHistory has seen, and stored is its tree.
+	checkedPosition uint64
+	stored          tree
+	// isLastChangedByAgent says who last added or removed a line in the store. agentChangeCounts counts the agents' changes of it.
+	isLastChangedByAgent map[string]bool
+	agentChangeCounts    map[string]int
+	isAgentsLine         map[string]bool
+	// upstreamChanges are those of upstream's own commits since the last import, as opposed to those that it took from exports.
+	upstreamChanges map[lineChange]bool
+	// positions are the agents' changes, branches the exports' branches, and takenCommits upstream's merges and squashes of them.
+	positions, branches, takenCommits []string
+	// bases are the imported commits and the exported ones.
+	bases                     []string
+	importCount, refusalCount int
+}
+
+func TestImportMergesAsUpstreamAndAgentsWrote(t *testing.T) {
+	t.Parallel()
+	var importCount, refusalCount atomic.Int64
+	t.Run("seeds", func(t *testing.T) {
+		for seed := *firstMergeSeed; seed < *firstMergeSeed+*mergeSeedCount; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				m := startMergeModel(t, seed)
+				steps := []func(){
+					m.saveEdit, m.saveEdit, m.saveEdit, m.revertChange, m.revertChange, m.commitEdit, m.commitEdit, m.revertTakenCommit,
+					m.runExport, m.runExport, m.takeExport, m.takeExport, m.takeExport, m.runImport, m.runImport,
+				}
+				for range mergeModelSteps {
+					steps[m.random.IntN(len(steps))]()
+				}
+				importCount.Add(int64(m.importCount))
+				refusalCount.Add(int64(m.refusalCount))
+			})
+		}
+	})
+	t.Logf("%d of %d imports were refused", refusalCount.Load(), importCount.Load())
+	require.LessOrEqual(t, float64(refusalCount.Load()), maxRefusedShare*float64(importCount.Load()))
+}
+
+func startMergeModel(t *testing.T, seed uint64) *mergeModel {
+	m := &mergeModel{
+		random: rand.New(rand.NewPCG(seed, 11)), onlyMerges: seed%4 == 3, stored: tree{}, upstreamChanges: map[lineChange]bool{},
+		isLastChangedByAgent: map[string]bool{}, agentChangeCounts: map[string]int{}, isAgentsLine: map[string]bool{},
+	}
+	files := tree{}
+	for index := range 6 {
+		files[fmt.Sprintf("d%d/%s", index%2, m.generateName("file"))] = m.generateFile()
+	}
+	m.gitFixture = startGitFixture(t, files)
+	m.bases = []string{m.runGit("rev-parse", "main")}
+	m.applyHistory(false)
+	return m
+}
+
+func (m *mergeModel) generateName(prefix string) string {
+	m.nameCount++
+	return fmt.Sprint(prefix, m.nameCount)
+}
+
+// generateLine returns a line that outweighs the repeated ones, so that git takes no two files for similar.
+func (m *mergeModel) generateLine() string { return m.generateName("statement number ") + "\n" }
+
+func (m *mergeModel) generateFile() (content string) {
+	for range 16 {
+		if content += m.generateLine(); m.random.IntN(2) == 0 {
+			content += repeatedLines[m.random.IntN(len(repeatedLines))]
+		}
+	}
+	return content
+}
+
+// generateEdit inserts, replaces or removes a line, or creates, deletes or renames a file, or renames a directory.
+func (m *mergeModel) generateEdit(files tree) tree {
+	paths := slices.Sorted(maps.Keys(files))
+	if len(paths) < 4 {
+		return tree{"d0/" + m.generateName("file"): m.generateFile()}
+	}
+	if files[m.lastPath] == "" || m.random.IntN(3) > 0 {
+		m.lastPath, m.lastLine = paths[m.random.IntN(len(paths))], m.random.IntN(24)
+	}
+	lines, directory := slices.Collect(strings.Lines(files[m.lastPath])), path.Dir(m.lastPath)+"/"
+	index := min(m.lastLine+m.random.IntN(3), len(lines)-1)
+	switch choice := m.random.IntN(40); {
+	case choice == 0:
+		edits, newDirectory := tree{}, m.generateName("directory")+"/"
+		for _, filePath := range paths {
+			if name, isInside := strings.CutPrefix(filePath, directory); isInside {
+				edits[filePath], edits[newDirectory+name] = absent, files[filePath]
+			}
+		}
+		return edits
+	case choice <= 2:
+		return tree{m.lastPath: absent}
+	case choice <= 5:
+		return tree{directory + m.generateName("file"): m.generateFile()}
+	case choice <= 10:
+		return tree{m.lastPath: absent, directory + m.generateName("file"): files[m.lastPath]}
+	case choice <= 16:
+		lines[index] = ""
+	case choice <= 28:
+		lines[index] = m.generateLine()
+	default:
+		lines[index] += repeatedLines[m.random.IntN(len(repeatedLines))] + m.generateLine()
+	}
+	return tree{m.lastPath: strings.Join(lines, "")}
+}
+
+func listUniqueLines(files tree) map[string]bool {
+	lines := map[string]bool{}
+	for _, content := range files {
+		for line := range strings.Lines(content) {
+			if !slices.Contains(repeatedLines, line) {
+				lines[line] = true
+			}
+		}
+	}
+	return lines
+}
+
+func listLineChanges(before, after tree) (changes []lineChange) {
+	for isAdded, sides := range map[bool][2]tree{true: {before, after}, false: {after, before}} {
+		lacking := listUniqueLines(sides[0])
+		for line := range listUniqueLines(sides[1]) {
+			if !lacking[line] {
+				changes = append(changes, lineChange{line, isAdded})
+			}
+		}
+	}
+	return changes
+}
+
+// applyHistory requires that an import undid an agent's change of a line only if upstream itself wrote that, or sourceWins.
+func (m *mergeModel) applyHistory(sourceWins bool) {
+	ctx := testcluster.NewContext(m.T)
+	for head := m.GetHead(); m.checkedPosition < head; {
+		m.checkedPosition++
+		published, err := m.Store.GetChange(ctx, m.checkedPosition)
+		require.NoError(m.T, err)
+		after, isAgent := m.readStoreAt(m.checkedPosition), published.Agent != gitimport.DefaultAgent && m.checkedPosition > 1
+		for _, changed := range listLineChanges(m.stored, after) {
+			require.NotRegexp(m.T, "^(<<<<|====|>>>>)", changed.line)
+			if isAgent {
+				_, isKnown := m.isLastChangedByAgent[changed.line]
+				m.isAgentsLine[changed.line] = m.isAgentsLine[changed.line] || !isKnown
+				m.agentChangeCounts[changed.line]++
+			} else if m.isLastChangedByAgent[changed.line] && !sourceWins {
+				require.True(m.T, m.upstreamChanges[changed], "position %d undid an agent's change: %+v", m.checkedPosition, changed)
+			}
+			m.isLastChangedByAgent[changed.line] = isAgent
+		}
+		m.stored = after
+	}
+}
+
+func (m *mergeModel) saveEdit() {
+	edits := m.generateEdit(m.readStore())
+	m.positions = append(m.positions, m.SaveFiles("agent", edits))
+	m.T.Logf("position %s: %s", m.positions[len(m.positions)-1], slices.Sorted(maps.Keys(edits)))
+}
+
+func (m *mergeModel) revertChange() {
+	if len(m.positions) > 0 {
+		m.tryCommand("cutlog revert " + m.positions[max(len(m.positions)-1-m.random.IntN(4), 0)])
+	}
+}
+
+func (m *mergeModel) tryCommand(commandLine string) (output string, exitCode int) {
+	output, exitCode = m.runShell(commandLine)
+	m.T.Logf("%s: exit code %d\n%s", commandLine, exitCode, output)
+	return output, exitCode
+}
+
+// tryGit leaves main as it is if the commands conflict.
+func (m *mergeModel) tryGit(commandLine string) bool {
+	previous := m.runGit("rev-parse", "main")
+	if _, exitCode := m.tryCommand(commandLine); exitCode != 0 {
+		m.runGit("reset", "--hard", previous)
+		_, _ = m.runShell("git cherry-pick --quit")
+	}
+	return m.runGit("rev-parse", "main") != previous
+}
+
+func (m *mergeModel) readUpstream() tree {
+	files := gittest.ReadTree(m.T, m.repository)
+	maps.DeleteFunc(files, func(_, content string) bool { return content == "directory:" })
+	return files
+}
+
+func (m *mergeModel) addUpstreamChanges(before tree) {
+	for _, changed := range listLineChanges(before, m.readUpstream()) {
+		m.upstreamChanges[changed] = true
+	}
+}
+
+func (m *mergeModel) commitEdit() {
+	before := m.readUpstream()
+	edits := m.generateEdit(before)
+	m.T.Logf("upstream commit %s: %s", m.commitEdits(edits), slices.Sorted(maps.Keys(edits)))
+	m.addUpstreamChanges(before)
+}
+
+func (m *mergeModel) revertTakenCommit() {
+	if before := m.readUpstream(); len(m.takenCommits) > 0 && m.random.IntN(2) == 0 {
+		m.tryGit("git revert --no-edit -m 1 " + m.takenCommits[m.random.IntN(len(m.takenCommits))])
+		m.addUpstreamChanges(before)
+	}
+}
+
+func (m *mergeModel) runExport() {
+	branch := m.generateName("night")
+	if len(m.branches) > 0 && m.random.IntN(2) == 0 {
+		branch = m.branches[len(m.branches)-1]
+	}
+	output, exitCode := m.tryCommand("cutlog export . --branch " + branch + []string{"", "", " --every 1"}[m.random.IntN(3)])
+	if exitCode != 0 {
+		require.Contains(m.T, output, "not recorded as complete")
+		output, exitCode = m.tryCommand("cutlog export . --branch " + branch + " " + advisedFlagsPattern.FindStringSubmatch(output)[1])
+	}
+	require.Zero(m.T, exitCode, output)
+	m.branches, m.bases = append(m.branches, branch), append(m.bases, m.runGit("rev-parse", branch))
+}
+
+// takeExport also takes exports that several imports have followed.
+func (m *mergeModel) takeExport() {
+	if len(m.branches) == 0 {
+		return
+	}
+	commands := []string{
+		"git merge --no-ff --no-edit %s", "git merge --squash %s && git commit -m Squash", "git merge --squash %s && git commit -m Squash",
+		"git merge --squash %s && git commit --no-edit", "git cherry-pick -m 1 %s",
+	}
+	if m.onlyMerges {
+		commands = commands[:1]
+	}
+	branch := m.branches[max(len(m.branches)-1-m.random.IntN(3), 0)]
+	// A commit that is in main already would be upstream's own repetition of it.
+	if m.runGit("rev-list", "--max-count=1", "main.."+branch) != "" && m.tryGit(fmt.Sprintf(commands[m.random.IntN(len(commands))], branch)) {
+		m.takenCommits = append(m.takenCommits, m.runGit("rev-parse", "main"))
+	}
+}
+
+// runDisturbedImport runs an import during which an agent saves, or which ends at an arbitrary step, or right after its change.
+func (m *mergeModel) runDisturbedImport() {
+	var err error
+	switch m.random.IntN(3) {
+	case 0:
+		err = m.importWithSaves(1+m.random.IntN(2), func(int) { m.saveEdit() })
+	case 1:
+		err = m.interruptImport(gitimport.Options{Source: m.repository})
+	default:
+		m.killCommand(m.random, m.repository, "import", ".", "--jobs", "1")
+		// Opening the agent fences a change that is still in flight.
+		agent, err := m.Store.OpenAgent(testcluster.NewContext(m.T), gitimport.DefaultAgent)
+		require.NoError(m.T, err)
+		if agent.NextSequence() > 1 {
+			_, err = m.Store.WaitForOutcome(testcluster.NewContext(m.T), gitimport.DefaultAgent, agent.NextSequence()-1)
+			require.NoError(m.T, err)
+		}
+	}
+	m.T.Log("disturbed import:", err)
+	m.applyHistory(false)
+}
+
+func (m *mergeModel) runImport() {
+	if m.runGit("rev-parse", "main") == m.bases[0] {
+		return
+	}
+	m.applyHistory(false)
+	expected, isMergedByGit := m.mergeWithGit()
+	if m.random.IntN(3) == 0 {
+		if m.runDisturbedImport(); m.random.IntN(2) == 0 {
+			m.onlyMerges = false // the import may be complete or not, so the bases are unknown
+			return
+		}
+		isMergedByGit = false
+	}
+	m.importCount++
+	exemptLines, exitCode := m.importWithRemedies("")
+	if exitCode == 0 && isMergedByGit {
+		require.Equal(m.T, expected, m.stored)
+	}
+	m.requireUpstreamChanges(exemptLines)
+	m.bases = append([]string{m.runGit("rev-parse", "main")}, m.bases...)
+}
+
+// importWithRemedies returns the lines of the files in which the store's side won, and the exit code of the first import.
+func (m *mergeModel) importWithRemedies(flags string) (exemptLines map[string]bool, exitCode int) {
+	head := m.GetHead()
+	output, exitCode := m.tryCommand("cutlog import . --jobs 1" + flags)
+	if exitCode == 0 {
+		m.applyHistory(strings.Contains(output, "took the source's side"))
+		if strings.Contains(output, "took the store's side") {
+			return listUniqueLines(m.selectConflictingFiles(output)), 0
+		}
+		return nil, 0
+	}
+	require.Empty(m.T, flags, "a remedy failed")
+	require.Equal(m.T, head, m.GetHead())
+	if exitCode != exitConflict {
+		require.Contains(m.T, output, "is unfinished")
+		m.runAdvisedCommands(output)
+		exemptLines, _ = m.importWithRemedies("")
+		return exemptLines, exitCode
+	}
+	m.refusalCount++
+	if advisedCommandPattern.MatchString(output) && m.random.IntN(2) == 0 && m.resolveInGit(m.runAdvisedCommands(output)) {
+		exemptLines, _ = m.importWithRemedies("")
+		return exemptLines, exitCode
+	}
+	exemptLines, _ = m.importWithRemedies(" --on-conflict " + []string{"store", "source"}[m.random.IntN(2)])
+	return exemptLines, exitCode
+}
+
+// selectConflictingFiles returns both sides of each file that output names, in any directory.
+func (m *mergeModel) selectConflictingFiles(output string) tree {
+	files := tree{}
+	for _, side := range []tree{m.readUpstream(), m.stored} {
+		for filePath, content := range side {
+			if strings.Contains(output, "/"+path.Base(filePath)+": ") {
+				files[filePath] += content
+			}
+		}
+	}
+	return files
+}
+
+// resolveInGit merges branch, with upstream's side of each conflict. What that undoes of the branch is upstream's own change.
+func (m *mergeModel) resolveInGit(branch string) bool {
+	m.branches, m.bases = append(m.branches, branch), append(m.bases, m.runGit("rev-parse", branch))
+	output, _ := m.runShell("git merge-tree --write-tree --name-only --no-messages main " + branch)
+	if !m.tryGit("git merge --no-ff --no-edit -X ours " + branch) {
+		return false
+	}
+	conflicting, resolved := tree{}, tree{}
+	for _, filePath := range strings.Fields(output)[1:] {
+		resolved[filePath] = m.readUpstream()[filePath]
+	}
+	for filePath, content := range m.stored {
+		if _, exists := m.readUpstream()[filePath]; resolved[filePath] != "" || !exists {
+			conflicting[filePath] = content
+		}
+	}
+	for _, changed := range listLineChanges(conflicting, resolved) {
+		m.upstreamChanges[changed] = true
+	}
+	return true
+}
+
+// requireUpstreamChanges requires that the store has each change of upstream that the source still has, unless agents changed that line.
+func (m *mergeModel) requireUpstreamChanges(exemptLines map[string]bool) {
+	sourceLines, storedLines := listUniqueLines(m.readUpstream()), listUniqueLines(m.stored)
+	for changed := range m.upstreamChanges {
+		isContested := m.agentChangeCounts[changed.line] > map[bool]int{false: 0, true: 1}[m.isAgentsLine[changed.line]]
+		if sourceLines[changed.line] == changed.isAdded && !isContested && !exemptLines[changed.line] {
+			require.Equal(m.T, changed.isAdded, storedLines[changed.line], "the import lost upstream's change: %+v", changed)
+		}
+	}
+	clear(m.upstreamChanges)
+}
+
+// mergeWithGit merges main into a commit of the whole stored tree, whose parents are the bases that main has.
+func (m *mergeModel) mergeWithGit() (files tree, isMerged bool) {
+	if !m.onlyMerges {
+		return nil, false
+	}
+	clone := &gitFixture{m.fixture, m.createClone()}
+	arguments := []string{"commit-tree", "-m", "Store", writeGitTree(m.T, clone.repository, m.stored)}
+	for _, commit := range m.bases {
+		if m.runGit("merge-base", "main", commit) == commit {
+			arguments = append(arguments, "-p", commit)
+		}
+	}
+	clone.runGit("reset", "--hard", clone.runGit(arguments...))
+	clone.runGit("clean", "-dfq")
+	_, exitCode := clone.runShell("git merge --no-edit origin/main")
+	return gittest.ReadTree(m.T, clone.repository), exitCode == 0
+}

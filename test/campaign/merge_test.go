@@ -1,0 +1,244 @@
+package campaign
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
+)
+
+func TestImportMergesWithTheAgentsEdits(t *testing.T) {
+	text, other, third := generateLines("line", 20), generateLines("other", 20), generateLines("third", 20)
+	f := startGitFixture(t, tree{"both": text, "old": other, "moved": third, "gone": "1", "script": "1", "agent": "1"})
+	f.SaveFiles("agent", tree{"both": text + "agent\n", "old": other + "agent\n", "script": "executable:1", "agent": "2"})
+	f.SaveFiles("agent", tree{"target": third})
+	f.SaveFiles("agent", tree{"moved": absent})
+	f.commitEdits(tree{"both": "upstream\n" + text, "old": absent, "new": other, "moved": "upstream\n" + third, "gone": absent, "script": "2"})
+	head, tags, objects := f.GetHead(), f.Run("tag"), f.runGit("count-objects")
+	renameLine := "renamed old to new, with the agents' edits\n"
+	require.Equal(t, "put    both\ndelete gone\nput    new\ndelete old\nput    script\nput    target\n"+renameLine+"dry run: nothing was saved\n",
+		f.Run("import", f.repository, "--dry-run"))
+	require.Equal(t, tags, f.Run("tag"))
+	require.Equal(t, fmt.Sprintf("%simported 4 files (4 saved, 2 deleted), complete at position %d, tag import\n", renameLine, head+1),
+		f.Run("import", f.repository))
+	require.Equal(t, objects, f.runGit("count-objects"))
+	require.Equal(t, tree{
+		"both": "upstream\n" + text + "agent\n", "new": other + "agent\n", "target": "upstream\n" + third, "script": "executable:2", "agent": "2",
+	}, gittest.ReadTree(t, f.CreateCheckout()))
+	f.requireRefusal(1, "import . --replace", "both: saved at position")
+}
+
+func TestImportListsConflictsAndTakesASide(t *testing.T) {
+	text, renamed, lost := generateLines("line", 20), generateLines("renamed", 20), generateLines("lost", 20)
+	base := tree{"text": "1\n" + text, "binary": "\x001", "deleted": "1", "type": "1", "from": renamed, "lost": lost, "dir/a": "a", "link": "symlink:1"}
+	store := tree{
+		"text": "store\n" + text + "end\n", "binary": "\x00store", "deleted": "store", "type": "symlink:store", "added": "store",
+		"from": absent, "store-name": renamed, "lost": absent, "path": "store", "dir/new": "new", "link": "symlink:store",
+	}
+	source := tree{
+		"text": "source\n" + strings.Replace(text, "10", "ten", 1), "binary": "\x00source", "deleted": absent, "type": "source", "added": "source",
+		"from": absent, "source-name": renamed, "lost": absent, "found": lost, "path/file": "source", "dir": absent, "moved/a": "a",
+		"link": "symlink:source",
+	}
+	for side, edits := range map[string]tree{"store": store, "source": source} {
+		t.Run(side, func(t *testing.T) {
+			f := startGitFixture(t, base)
+			f.SaveFiles("agent", store)
+			f.commitEdits(source)
+			f.requireConflicts("added", "binary", "deleted", "dir/new", "found", "from", "link", "lost", "moved/new", "path",
+				"source-name", "store-name", "text", "type")
+			conflicts := campaigntest.DecodeJSON(t, f.RunIn(f.repository, exitConflict, "import", ".", "--dry-run", "--json").Stdout)["conflicts"]
+			require.Contains(t, conflicts, map[string]any{"path": "text", "reason": "both sides changed it"})
+
+			expected := maps.Clone(edits)
+			maps.DeleteFunc(expected, func(path, content string) bool { return content == absent || path == "dir/new" })
+			maps.Copy(expected, tree{"text": side + "\n" + strings.Replace(text, "10", "ten", 1) + "end\n", "moved/a": "a", "moved/new": "new"})
+			require.Contains(t, f.Run("import", f.repository, "--on-conflict", side), "took the "+side+"'s side in text: ")
+			require.Equal(t, expected, gittest.ReadTree(t, f.CreateCheckout()))
+		})
+	}
+}
+
+func TestConflictThatIsResolvedInGitIsImported(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "base\n"})
+	f.SaveFiles("agent", tree{"a": "first\n"})
+	f.runCommand(0, "export . --branch night")
+	f.mergeBranch("night")
+	f.SaveFiles("agent", tree{"a": "second\n"})
+	f.commitEdits(tree{"a": "upstream\n"})
+	require.Error(t, gittest.NewGitCommand(f.repository, "merge", f.runAdvisedCommands(f.requireConflicts("a"))).Run())
+	f.commitEdits(tree{"a": "resolved\n"})
+	f.requireTreeAfterImport("", tree{"a": "resolved\n"})
+}
+
+func TestImportOfASquashMergesLaterEditsOfItsLines(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"agent": "1\n" + text, "upstream": "1\n" + text})
+	f.SaveFiles("agent", tree{"agent": "2\n" + text, "upstream": "2\n" + text})
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"agent": "1\n" + text + "end\n", "upstream": "1\n" + text + "end\n"})
+	f.squashWithoutTrailers("night")
+	f.commitEdits(tree{"upstream": "3\n" + text + "end\n"})
+	f.SaveFiles("agent", tree{"agent": "3\n" + text})
+	f.repository = f.createClone()
+	f.requireTreeAfterImport("", tree{"agent": "3\n" + text + "end\n", "upstream": "3\n" + text + "end\n"})
+}
+
+func TestExportContinuesItsBranchAfterAMergeImport(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"a": text})
+	f.SaveFiles("agent", tree{"a": text + "agent\n"})
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"a": "upstream\n" + text})
+	f.runCommand(0, "import .")
+	f.runCommand(0, "export . --branch night")
+	f.runGit("merge", "--ff-only", "night")
+	require.Equal(t, tree{"a": "upstream\n" + text + "agent\n"}, gittest.ReadTree(t, f.repository))
+	require.Equal(t, true, campaigntest.DecodeJSON(t, f.Run("import", f.repository, "--json"))["exact"])
+}
+
+// importWithSaves calls save before each of the first saveCount changes of an import, once that change is planned.
+func (f *gitFixture) importWithSaves(saveCount int, save func(index int)) error {
+	var index int
+	options := gitimport.Options{Source: f.repository, JobCount: 1, MarkProgress: func() {}}
+	options.ReportProgress = func(progress gitimport.Progress) {
+		if progress.DoneFileCount == 0 && index < saveCount {
+			index++
+			save(index)
+		}
+	}
+	_, err := gitimport.Import(testcluster.NewContext(f.T), f.Store, control.NewClient(f.Connect("")), options)
+	return err
+}
+
+func TestImportMergesAgainWhatAgentsSaveMeanwhile(t *testing.T) {
+	text, other := generateLines("line", 20), generateLines("other", 20)
+	f := startGitFixture(t, tree{"a": text, "old": other})
+	f.commitEdits(tree{"a": "upstream\n" + text, "old": absent, "new": other})
+	require.NoError(t, f.importWithSaves(3, func(index int) {
+		f.SaveFiles("agent", []tree{{"a": text + "agent\n"}, {"old": other + "agent\n"}, {"a": absent, "b": text + "agent\n"}}[index-1])
+	}))
+	require.Equal(t, tree{"b": "upstream\n" + text + "agent\n", "new": other + "agent\n"}, f.readStore())
+	f.runCommand(0, "export . --branch night --every 1")
+	require.Equal(t, f.runGit("rev-parse", "main"), f.runGit("merge-base", "main", "night"))
+}
+
+func TestConflictWithAConcurrentSaveSavesNothing(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1", "b": "1"})
+	f.commitEdits(tree{"a": "upstream", "b": "upstream"})
+	require.ErrorContains(t, f.importWithSaves(1, func(int) { f.SaveFiles("agent", tree{"b": "agent"}) }), "nothing was imported")
+	require.Equal(t, tree{"a": "1", "b": "agent"}, f.readStore())
+	f.runCommand(0, "export . --branch night")
+	f.commitEdits(tree{"b": "agent"})
+	f.requireTreeAfterImport("", tree{"a": "upstream", "b": "agent"})
+}
+
+func TestImportOfACommitDoesNotOverlapAnother(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.commitEdits(tree{"temporary": "1"})
+	err := f.importWithSaves(1, func(int) {
+		f.commitEdits(tree{"temporary": absent, "b": "2"})
+		f.runCommand(0, "import . --agent other")
+	})
+	require.ErrorContains(t, err, "another import")
+	require.Equal(t, tree{"a": "1", "b": "2"}, f.readStore())
+}
+
+func TestImportUsesAttributesButNoMergeDriver(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{
+		".gitattributes": "log merge=union\ndriven merge=custom\n", "d/.gitattributes": "lock -merge\n", "log": "", "d/lock": text, "driven": text,
+	})
+	f.SaveFiles("agent", tree{"log": "agent\n", "d/lock": text + "agent\n", "driven": text + "agent\n"})
+	f.commitEdits(tree{"log": "upstream\n", "d/lock": "upstream\n" + text, "driven": "upstream\n" + text})
+	f.requireConflicts("d/lock")
+	home, driver := t.TempDir(), "[merge \"custom\"]\ndriver = echo driver >%A\n"
+	campaigntest.EditFiles(t, home, tree{".gitconfig": driver, "git/config": driver, "git/attributes": "* -merge\n"})
+	f.runGit("config", "merge.custom.driver", "echo driver >%A")
+	output, exitCode := f.runShell(fmt.Sprintf("HOME=%q XDG_CONFIG_HOME=%[1]q GIT_CONFIG_GLOBAL=%[1]q/.gitconfig cutlog import . --on-conflict store", home))
+	require.Zero(t, exitCode, output)
+	files := f.readStore()
+	require.Equal(t, []string{"agent\nupstream\n", text + "agent\n", "upstream\n" + text + "agent\n"},
+		[]string{files["log"], files["d/lock"], files["driven"]})
+}
+
+func TestImportMergesSubmodulesAndAwkwardPathsWithEitherObjectFormat(t *testing.T) {
+	for format, digitCount := range map[string]int{"sha1": 40, "sha256": 64} {
+		t.Run(format, func(t *testing.T) {
+			f, text, path := &gitFixture{startFixture(t), t.TempDir()}, generateLines("line", 20), "-q\"\n\xff/*"
+			formatSubmodule := func(digit string) string { return "submodule:" + strings.Repeat(digit, digitCount) }
+			f.runGit("init", "--quiet", "--object-format="+format)
+			commitFiles(t, f.repository, tree{path: text, "both": formatSubmodule("a"), "upstream": formatSubmodule("a")})
+			f.runCommand(0, "import .")
+			f.SaveFiles("agent", tree{path: text + "agent\n", "both": formatSubmodule("b")})
+			commitFiles(t, f.repository, tree{path: "upstream\n" + text, "both": formatSubmodule("c"), "upstream": formatSubmodule("d")})
+			f.requireConflicts("both")
+			f.runCommand(0, "import . --on-conflict source")
+			require.Equal(t, tree{
+				path: "upstream\n" + text + "agent\n", "both": strings.Repeat("c", digitCount), "upstream": strings.Repeat("d", digitCount),
+			}, f.readStore())
+		})
+	}
+}
+
+func TestImportNamesAFileThatTheStoreRefusesBeforeItSaves(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.commitEdits(tree{"a": "2", ".gitmodules": "[submodule \"..\"]\npath = a\n"})
+	f.requireRefusal(1, "import .", "  .gitmodules: ")
+}
+
+func TestUndecodableVersionConflictsWithUpstreamsEdit(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.SaveStored("broken", testcluster.NewStoredPut("a", 1, []byte("right"), content.Part{Data: []byte("wrong")}))
+	f.commitEdits(tree{"a": "2"})
+	f.requireConflicts("a")
+	f.requireTreeAfterImport("--on-conflict source", tree{"a": "2"})
+}
+
+func TestReplaceListsTheEditsThatItRemoves(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1", "b": "1"})
+	f.SaveFiles("agent", tree{"a": absent, "c": "1"})
+	f.commitEdits(tree{"b": "2"})
+	for _, flag := range []string{"--dry-run", "--directory=false"} {
+		require.Contains(t, f.Run("import", f.repository, "--replace", "--force", flag),
+			"removed the agents' edit of a, from position 2\nremoved the agents' edit of c, from position 2\n"+
+				map[bool]string{true: "dry run", false: "imported"}[flag == "--dry-run"])
+	}
+	f.requireRoundTrip(f.repository)
+}
+
+func TestExportWithAReadersTokenIsRecordedInTheGitDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, "--tls", "--sequencers", "1", "--indexers", "1")
+	f := &gitFixture{&fixture{&campaigntest.Fixture{Cluster: cluster, T: t, Store: cluster.Dial()}}, gittest.InitRepository(t)}
+	f.commitEdits(tree{"a": "good\n"})
+	f.runCommand(0, "import .")
+	f.SaveFiles("agent", tree{"a": "bad\n"})
+	environment := []string{"CUTLOG_TOKEN=" + strings.TrimSpace(f.Run("token", "create", "--role", "reader"))}
+	runAsReader := func(arguments ...string) {
+		result := f.Invoke(testcluster.Invocation{Arguments: arguments, Environment: environment})
+		require.Zero(t, result.ExitCode, result.Stderr)
+	}
+	runAsReader("export", f.repository, "--branch", "night")
+	require.NotContains(t, f.Run("tag"), "exported")
+	f.squashWithoutTrailers("night")
+	f.SaveFiles("agent", tree{"a": "good\n"})
+	runAsReader("import", f.repository, "--dry-run")
+	f.requireTreeAfterImport("", tree{"a": "good\n"})
+}
+
+func TestExportWarnsAboutAFileThatHostsRefuse(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"large": strings.Repeat("\x00", 100_000_001), "small": "1"})
+	require.Equal(t, "cutlog: large has 100000001 bytes, and git hosts commonly refuse a push with a file of more than 100 MB\n",
+		f.runCommand(0, "export . --branch night"))
+}
