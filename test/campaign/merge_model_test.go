@@ -54,8 +54,12 @@ type mergeModel struct {
 	isLastChangedByAgent map[string]bool
 	agentChangeCounts    map[string]int
 	isAgentsLine         map[string]bool
+	// isDuplicated marks the lines that a merge in git has put in two places, which can no longer be traced.
+	isDuplicated map[string]bool
 	// upstreamChanges are those of upstream's own commits since the last import, as opposed to those that it took from exports.
 	upstreamChanges map[lineChange]bool
+	// isTaken has the changes that upstream has taken from exports, and repeatedChanges those that it took again since the last import.
+	isTaken, repeatedChanges map[lineChange]bool
 	// positions are the agents' changes, branches the exports' branches, and takenCommits upstream's merges and squashes of them.
 	positions, branches, takenCommits []string
 	// bases are the imported commits and the exported ones.
@@ -72,7 +76,7 @@ func TestImportMergesAsUpstreamAndAgentsWrote(t *testing.T) {
 				m := startMergeModel(t, seed)
 				steps := []func(){
 					m.saveEdit, m.saveEdit, m.saveEdit, m.revertChange, m.revertChange, m.commitEdit, m.commitEdit, m.revertTakenCommit,
-					m.runExport, m.runExport, m.takeExport, m.takeExport, m.takeExport, m.runImport, m.runImport,
+					m.runExport, m.runExport, m.takeExport, m.takeExport, m.takeExport, m.runImport, m.runImport, m.runImport,
 				}
 				for range mergeModelSteps {
 					steps[m.random.IntN(len(steps))]()
@@ -90,10 +94,11 @@ func startMergeModel(t *testing.T, seed uint64) *mergeModel {
 	m := &mergeModel{
 		random: rand.New(rand.NewPCG(seed, 11)), onlyMerges: seed%4 == 3, stored: tree{}, upstreamChanges: map[lineChange]bool{},
 		isLastChangedByAgent: map[string]bool{}, agentChangeCounts: map[string]int{}, isAgentsLine: map[string]bool{},
+		isDuplicated: map[string]bool{}, isTaken: map[lineChange]bool{}, repeatedChanges: map[lineChange]bool{},
 	}
 	files := tree{}
-	for index := range 6 {
-		files[fmt.Sprintf("d%d/%s", index%2, m.generateName("file"))] = m.generateFile()
+	for index := range 9 {
+		files[fmt.Sprintf("d%d/%s", index%3, m.generateName("file"))] = m.generateFile()
 	}
 	m.gitFixture = startGitFixture(t, files)
 	m.bases = []string{m.runGit("rev-parse", "main")}
@@ -192,8 +197,9 @@ func (m *mergeModel) applyHistory(sourceWins bool) {
 				_, isKnown := m.isLastChangedByAgent[changed.line]
 				m.isAgentsLine[changed.line] = m.isAgentsLine[changed.line] || !isKnown
 				m.agentChangeCounts[changed.line]++
-			} else if m.isLastChangedByAgent[changed.line] && !sourceWins {
-				require.True(m.T, m.upstreamChanges[changed], "position %d undid an agent's change: %+v", m.checkedPosition, changed)
+			} else if m.isLastChangedByAgent[changed.line] && !sourceWins && !m.isDuplicated[changed.line] {
+				require.True(m.T, m.upstreamChanges[changed] || m.repeatedChanges[changed],
+					"position %d undid an agent's change: %+v", m.checkedPosition, changed)
 			}
 			m.isLastChangedByAgent[changed.line] = isAgent
 		}
@@ -225,6 +231,12 @@ func (m *mergeModel) tryGit(commandLine string) bool {
 	if _, exitCode := m.tryCommand(commandLine); exitCode != 0 {
 		m.runGit("reset", "--hard", previous)
 		_, _ = m.runShell("git cherry-pick --quit")
+	}
+	isSeen := map[string]bool{}
+	for _, content := range m.readUpstream() {
+		for line := range strings.Lines(content) {
+			m.isDuplicated[line], isSeen[line] = m.isDuplicated[line] || isSeen[line], true
+		}
 	}
 	return m.runGit("rev-parse", "main") != previous
 }
@@ -282,14 +294,22 @@ func (m *mergeModel) takeExport() {
 		commands = commands[:1]
 	}
 	branch := m.branches[max(len(m.branches)-1-m.random.IntN(3), 0)]
-	// A commit that is in main already would be upstream's own repetition of it.
-	if m.runGit("rev-list", "--max-count=1", "main.."+branch) != "" && m.tryGit(fmt.Sprintf(commands[m.random.IntN(len(commands))], branch)) {
-		m.takenCommits = append(m.takenCommits, m.runGit("rev-parse", "main"))
+	before := m.readUpstream()
+	if !m.tryGit(fmt.Sprintf(commands[m.random.IntN(len(commands))], branch)) {
+		return
+	}
+	m.takenCommits = append(m.takenCommits, m.runGit("rev-parse", "main"))
+	// To take a change again, after it was undone in main, is upstream's own decision.
+	for _, changed := range listLineChanges(before, m.readUpstream()) {
+		if m.isTaken[changed] {
+			m.repeatedChanges[changed] = true
+		}
+		m.isTaken[changed] = true
 	}
 }
 
 // runDisturbedImport runs an import during which an agent saves, or which ends at an arbitrary step, or right after its change.
-func (m *mergeModel) runDisturbedImport() {
+func (m *mergeModel) runDisturbedImport() (isKilled bool) {
 	var err error
 	switch m.random.IntN(3) {
 	case 0:
@@ -297,6 +317,7 @@ func (m *mergeModel) runDisturbedImport() {
 	case 1:
 		err = m.interruptImport(gitimport.Options{Source: m.repository})
 	default:
+		isKilled = true
 		m.killCommand(m.random, m.repository, "import", ".", "--jobs", "1")
 		// Opening the agent fences a change that is still in flight.
 		agent, err := m.Store.OpenAgent(testcluster.NewContext(m.T), gitimport.DefaultAgent)
@@ -308,6 +329,7 @@ func (m *mergeModel) runDisturbedImport() {
 	}
 	m.T.Log("disturbed import:", err)
 	m.applyHistory(false)
+	return isKilled
 }
 
 func (m *mergeModel) runImport() {
@@ -317,31 +339,34 @@ func (m *mergeModel) runImport() {
 	m.applyHistory(false)
 	expected, isMergedByGit := m.mergeWithGit()
 	if m.random.IntN(3) == 0 {
-		if m.runDisturbedImport(); m.random.IntN(2) == 0 {
+		// The next import follows a kill at once, so that its timing does not change the rest of the run.
+		if !m.runDisturbedImport() && m.random.IntN(2) == 0 {
 			m.onlyMerges = false // the import may be complete or not, so the bases are unknown
 			return
 		}
 		isMergedByGit = false
 	}
 	m.importCount++
-	exemptLines, exitCode := m.importWithRemedies("")
-	if exitCode == 0 && isMergedByGit {
+	exemptLines, refusal := m.importWithRemedies("")
+	if isMergedByGit && refusal == "" {
 		require.Equal(m.T, expected, m.stored)
+	} else if isMergedByGit {
+		require.Contains(m.T, refusal, "after the export of position", "git merges the same trees without a conflict")
 	}
 	m.requireUpstreamChanges(exemptLines)
 	m.bases = append([]string{m.runGit("rev-parse", "main")}, m.bases...)
 }
 
-// importWithRemedies returns the lines of the files in which the store's side won, and the exit code of the first import.
-func (m *mergeModel) importWithRemedies(flags string) (exemptLines map[string]bool, exitCode int) {
+// importWithRemedies returns the lines of the files in which the store's side won, and the first error.
+func (m *mergeModel) importWithRemedies(flags string) (exemptLines map[string]bool, refusal string) {
 	head := m.GetHead()
 	output, exitCode := m.tryCommand("cutlog import . --jobs 1" + flags)
 	if exitCode == 0 {
 		m.applyHistory(strings.Contains(output, "took the source's side"))
 		if strings.Contains(output, "took the store's side") {
-			return listUniqueLines(m.selectConflictingFiles(output)), 0
+			return listUniqueLines(m.selectConflictingFiles(output)), ""
 		}
-		return nil, 0
+		return nil, ""
 	}
 	require.Empty(m.T, flags, "a remedy failed")
 	require.Equal(m.T, head, m.GetHead())
@@ -349,18 +374,18 @@ func (m *mergeModel) importWithRemedies(flags string) (exemptLines map[string]bo
 		require.Contains(m.T, output, "is unfinished")
 		m.runAdvisedCommands(output)
 		exemptLines, _ = m.importWithRemedies("")
-		return exemptLines, exitCode
+		return exemptLines, output
 	}
 	m.refusalCount++
 	if advisedCommandPattern.MatchString(output) && m.random.IntN(2) == 0 && m.resolveInGit(m.runAdvisedCommands(output)) {
 		exemptLines, _ = m.importWithRemedies("")
-		return exemptLines, exitCode
+		return exemptLines, output
 	}
 	exemptLines, _ = m.importWithRemedies(" --on-conflict " + []string{"store", "source"}[m.random.IntN(2)])
-	return exemptLines, exitCode
+	return exemptLines, output
 }
 
-// selectConflictingFiles returns both sides of each file that output names, in any directory.
+// selectConflictingFiles returns both sides of each file that output names, under any name.
 func (m *mergeModel) selectConflictingFiles(output string) tree {
 	files := tree{}
 	for _, side := range []tree{m.readUpstream(), m.stored} {
@@ -368,6 +393,12 @@ func (m *mergeModel) selectConflictingFiles(output string) tree {
 			if strings.Contains(output, "/"+path.Base(filePath)+": ") {
 				files[filePath] += content
 			}
+		}
+	}
+	named := listUniqueLines(files)
+	for filePath, content := range m.readUpstream() {
+		if slices.ContainsFunc(slices.Collect(strings.Lines(content)), func(line string) bool { return named[line] }) {
+			files[filePath] += content
 		}
 	}
 	return files
@@ -400,11 +431,12 @@ func (m *mergeModel) requireUpstreamChanges(exemptLines map[string]bool) {
 	sourceLines, storedLines := listUniqueLines(m.readUpstream()), listUniqueLines(m.stored)
 	for changed := range m.upstreamChanges {
 		isContested := m.agentChangeCounts[changed.line] > map[bool]int{false: 0, true: 1}[m.isAgentsLine[changed.line]]
-		if sourceLines[changed.line] == changed.isAdded && !isContested && !exemptLines[changed.line] {
+		if sourceLines[changed.line] == changed.isAdded && !isContested && !exemptLines[changed.line] && !m.isDuplicated[changed.line] {
 			require.Equal(m.T, changed.isAdded, storedLines[changed.line], "the import lost upstream's change: %+v", changed)
 		}
 	}
 	clear(m.upstreamChanges)
+	clear(m.repeatedChanges)
 }
 
 // mergeWithGit merges main into a commit of the whole stored tree, whose parents are the bases that main has.

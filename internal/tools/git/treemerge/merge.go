@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -93,17 +94,14 @@ func (w *Workspace) runMergeTree(ctx context.Context, merge Merge) (string, erro
 		fmt.Fprint(stream, "\nget-mark :2\nget-mark :3\n")
 		return nil
 	})
-	workingTree, directoryRenames := filepath.Join(w.directory, emptyDirectory), "conflict"
+	workingTree := filepath.Join(w.directory, emptyDirectory)
 	if merge.UsesAttributes {
 		workingTree = filepath.Join(w.directory, attributesDirectory)
-	}
-	if merge.Winner != NoSide {
-		directoryRenames = "true"
 	}
 	if err := cmp.Or(err, os.MkdirAll(workingTree, 0o700)); err != nil {
 		return "", err
 	}
-	output, err := w.WithOptions("-C", workingTree, "--work-tree=.", "-c", "merge.directoryRenames="+directoryRenames).
+	output, err := w.WithOptions("-C", workingTree, "--work-tree=.").
 		RunGit(ctx, append([]string{"merge-tree", "--write-tree", "-z"}, strings.Fields(commits)...)...)
 	switch exitCode := gitrepo.GetExitCode(err); {
 	case exitCode == exitConflict && output != "": // a bad revision has the same exit code
@@ -149,17 +147,33 @@ func parseMergeOutput(output string) (result Result, stages map[string]stageFile
 	return result, stages, nil
 }
 
-// resolveConflicts merges a path that both sides have as a regular file by hunks. Any other path gets the winner's state.
+// resolveConflicts merges a regular file whose only conflict is in its content by hunks, and leaves a file where git has
+// moved it with its directory. Every path of any other conflict gets the winner's state.
 func (w *Workspace) resolveConflicts(ctx context.Context, merge Merge, result Result, stages map[string]stageFiles) (string, error) {
-	var paths []string
-	isWhole := map[string]bool{}
+	isContent, isBinary, isStructural := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	var moves []Conflict
 	for _, conflict := range result.Conflicts {
 		for _, path := range conflict.Paths {
-			paths, isWhole[path] = append(paths, path), isWhole[path] || conflict.Kind == "binary"
+			switch conflict.Kind {
+			case "directory rename suggested":
+				moves = append(moves, conflict)
+			case "contents":
+				isContent[path] = true
+			case "binary":
+				isBinary[path] = true
+			default:
+				isStructural[path] = true
+			}
 		}
 	}
-	slices.Sort(paths)
-	paths = slices.Compact(paths)
+	for _, move := range moves {
+		if slices.ContainsFunc(move.Paths, func(path string) bool { return isStructural[path] }) {
+			for _, path := range move.Paths {
+				isStructural[path] = true
+			}
+		}
+	}
+	paths := slices.AppendSeq(slices.Collect(maps.Keys(isContent)), maps.Keys(isStructural))
 	winnerFiles, winnerErr := w.FindFiles(ctx, map[Side]string{Ours: merge.Ours, Theirs: merge.Theirs}[merge.Winner], paths)
 	mergedFiles, mergedErr := w.FindFiles(ctx, result.Tree, paths)
 	if err := cmp.Or(winnerErr, mergedErr); err != nil {
@@ -168,13 +182,9 @@ func (w *Workspace) resolveConflicts(ctx context.Context, merge Merge, result Re
 	var edits []gitrepo.File
 	for _, path := range paths {
 		file, versions := winnerFiles[path], stages[path]
-		// A stage of a file that was also renamed may hold the conflict markers of an inner merge.
-		isInnerMerge := slices.ContainsFunc(result.Conflicts, func(conflict Conflict) bool {
-			return conflict.Kind != "contents" && conflict.Kind != "binary" && slices.Contains(conflict.Paths, path)
-		})
-		if !isInnerMerge && versions[Ours].Mode != 0 && versions[Theirs].Mode != 0 {
+		if !isStructural[path] && versions[Ours].Mode != 0 && versions[Theirs].Mode != 0 {
 			file = versions[merge.Winner]
-			if !isWhole[path] && IsRegular(versions[Ours].Mode) && IsRegular(versions[Theirs].Mode) {
+			if !isBinary[path] && IsRegular(versions[Ours].Mode) && IsRegular(versions[Theirs].Mode) {
 				var err error
 				if file.ObjectID, err = w.mergeBlobs(ctx, versions, merge.Winner); err != nil {
 					return "", err
