@@ -143,7 +143,8 @@ func TestImportRefusesCollisionsBeforeSaving(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "b": "1"})
 	f.SaveFiles("agent", tree{"build/run": "1", "docs": "1"})
 	f.commitEdits(tree{"b": absent, "build": "1", "docs/index": "1"})
-	f.requireRefusal(1, "import . --directory", "build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
+	f.requireRefusal(1, "import . --directory",
+		"build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
 	f.requireConflicts("build", "docs")
 }
 

@@ -199,8 +199,10 @@ func (f *gitFixture) compareNightWithGit(random *rand.Rand) {
 
 func TestImportAndExportReportIneffectiveArguments(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1"})
-	for _, arguments := range []string{"--gitignore", "--force", "--ref=", "--tag=", "--agent=", "--on-conflict=ours", "--on-conflict=store --replace",
-		"--on-conflict=store --directory"} {
+	for _, arguments := range []string{
+		"--gitignore", "--force", "--ref=", "--tag=", "--agent=", "--on-conflict=ours", "--on-conflict=store --replace",
+		"--on-conflict=store --directory",
+	} {
 		f.runCommand(2, "import . "+arguments)
 	}
 	for _, arguments := range []string{"--every 0", "--message=", "--parent=", "--parent main --root"} {

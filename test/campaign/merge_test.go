@@ -25,7 +25,8 @@ func TestImportMergesWithTheAgentsEdits(t *testing.T) {
 	f.commitEdits(tree{"both": "upstream\n" + text, "old": absent, "new": other, "moved": "upstream\n" + third, "gone": absent, "script": "2"})
 	head, tags, objects := f.GetHead(), f.Run("tag"), f.runGit("count-objects")
 	renameLine := "renamed old to new, with the agents' edits\n"
-	require.Equal(t, "put    both\ndelete gone\nput    new\ndelete old\nput    script\nput    target\n"+renameLine+"dry run: nothing was saved\n",
+	require.Equal(t, "put    both\ndelete gone\nput    new\ndelete old\nput    script\nput    target\n"+
+		renameLine+"dry run: nothing was saved\n",
 		f.Run("import", f.repository, "--dry-run"))
 	require.Equal(t, tags, f.Run("tag"))
 	require.Equal(t, fmt.Sprintf("%simported 4 files (4 saved, 2 deleted), complete at position %d, tag import\n", renameLine, head+1),
@@ -39,15 +40,17 @@ func TestImportMergesWithTheAgentsEdits(t *testing.T) {
 
 func TestImportListsConflictsAndTakesASide(t *testing.T) {
 	text, renamed, lost := generateLines("line", 20), generateLines("renamed", 20), generateLines("lost", 20)
-	base := tree{"text": "1\n" + text, "binary": "\x001", "deleted": "1", "type": "1", "from": renamed, "lost": lost, "dir/a": "a", "link": "symlink:1"}
+	base := tree{
+		"text": "1\n" + text, "binary": "\x001", "deleted": "1", "type": "1", "from": renamed, "lost": lost, "dir/a": "a", "link": "symlink:1",
+	}
 	store := tree{
 		"text": "store\n" + text + "end\n", "binary": "\x00store", "deleted": "store", "type": "symlink:store", "added": "store",
 		"from": absent, "store-name": renamed, "lost": absent, "path": "store", "dir/new": "new", "link": "symlink:store",
 	}
 	source := tree{
-		"text": "source\n" + strings.Replace(text, "10", "ten", 1), "binary": "\x00source", "deleted": absent, "type": "source", "added": "source",
+		"text": "source\n" + strings.Replace(text, "10", "ten", 1), "binary": "\x00source", "deleted": absent, "type": "source",
 		"from": absent, "source-name": renamed, "lost": absent, "found": lost, "path/file": "source", "dir": absent, "moved/a": "a",
-		"link": "symlink:source",
+		"link": "symlink:source", "added": "source",
 	}
 	for side, edits := range map[string]tree{"store": store, "source": source} {
 		t.Run(side, func(t *testing.T) {
@@ -156,7 +159,8 @@ func TestImportOfACommitDoesNotOverlapAnother(t *testing.T) {
 func TestImportUsesAttributesButNoMergeDriver(t *testing.T) {
 	text := generateLines("line", 20)
 	f := startGitFixture(t, tree{
-		".gitattributes": "log merge=union\ndriven merge=custom\n", "d/.gitattributes": "lock -merge\n", "log": "", "d/lock": text, "driven": text,
+		".gitattributes": "log merge=union\ndriven merge=custom\n", "d/.gitattributes": "lock -merge\n",
+		"log": "", "d/lock": text, "driven": text,
 	})
 	f.SaveFiles("agent", tree{"log": "agent\n", "d/lock": text + "agent\n", "driven": text + "agent\n"})
 	f.commitEdits(tree{"log": "upstream\n", "d/lock": "upstream\n" + text, "driven": "upstream\n" + text})
@@ -164,7 +168,8 @@ func TestImportUsesAttributesButNoMergeDriver(t *testing.T) {
 	home, driver := t.TempDir(), "[merge \"custom\"]\ndriver = echo driver >%A\n"
 	campaigntest.EditFiles(t, home, tree{".gitconfig": driver, "git/config": driver, "git/attributes": "* -merge\n"})
 	f.runGit("config", "merge.custom.driver", "echo driver >%A")
-	output, exitCode := f.runShell(fmt.Sprintf("HOME=%q XDG_CONFIG_HOME=%[1]q GIT_CONFIG_GLOBAL=%[1]q/.gitconfig cutlog import . --on-conflict store", home))
+	output, exitCode := f.runShell(
+		fmt.Sprintf("HOME=%q XDG_CONFIG_HOME=%[1]q GIT_CONFIG_GLOBAL=%[1]q/.gitconfig cutlog import . --on-conflict store", home))
 	require.Zero(t, exitCode, output)
 	files := f.readStore()
 	require.Equal(t, []string{"agent\nupstream\n", text + "agent\n", "upstream\n" + text + "agent\n"},

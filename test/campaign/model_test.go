@@ -273,7 +273,8 @@ func (f *fixture) killCommand(random *rand.Rand, directory string, arguments ...
 	reader, writer, err := os.Pipe()
 	require.NoError(f.T, err)
 	defer reader.Close()
-	command := testcluster.NewCommand(f.T, testcluster.Invocation{Arguments: arguments, Directory: directory, Environment: f.GetEnvironment()})
+	environment := append(f.GetEnvironment(), "TMPDIR="+f.T.TempDir())
+	command := testcluster.NewCommand(f.T, testcluster.Invocation{Arguments: arguments, Directory: directory, Environment: environment})
 	command.ExtraFiles = []*os.File{writer}
 	require.NoError(f.T, command.Start())
 	writer.Close()

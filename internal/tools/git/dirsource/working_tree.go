@@ -103,7 +103,9 @@ func listWorkingTree(ctx context.Context, root, directoryPath string) (*workingT
 		return nil, fmt.Errorf("nothing was imported, because git cannot list the working tree %s: %w\n"+
 			"make it readable, or run `git worktree repair` in a repository that has moved; --gitignore=false imports ignored files too", top, err)
 	}
-	listing := &workingTreeListing{&gitrepo.Repository{Directory: top}, map[string]bool{}, map[string]string{}, map[string]bool{}, map[string]gitrepo.File{}}
+	listing := &workingTreeListing{
+		&gitrepo.Repository{Directory: top}, map[string]bool{}, map[string]string{}, map[string]bool{}, map[string]gitrepo.File{},
+	}
 	directories := map[string]bool{}
 	// Each line is "? PATH", or "TAG MODE OBJECT STAGE\tPATH" for a tracked file.
 	for line := range strings.FieldsFuncSeq(output, func(character rune) bool { return character == 0 }) {

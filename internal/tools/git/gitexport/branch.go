@@ -74,7 +74,8 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 	if err != nil {
 		return nil, err
 	}
-	branch := &branchState{tip: tip, parent: checkpoint{commit: base.Commit}, position: base.Position, needsCommit: !lineage.IsExactImport(base)}
+	branch := &branchState{tip: tip, parent: checkpoint{commit: base.Commit}, position: base.Position}
+	branch.needsCommit = !lineage.IsExactImport(base)
 	if lineage.IsExactImport(base) {
 		if branch.trusted, err = r.verifyImport(ctx, base); err != nil {
 			return nil, err

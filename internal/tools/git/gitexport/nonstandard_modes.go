@@ -79,7 +79,8 @@ func (r *exportRun) advanceModes(ctx context.Context, modes map[string]string, p
 	if err != nil {
 		return nil, err
 	}
-	entries, err := lineage.StatFiles(ctx, r.store.NewSnapshot(position), slices.Concat(lineage.ListSortedFiles(modes), lineage.ListSortedFiles(imported)))
+	files := slices.Concat(lineage.ListSortedFiles(modes), lineage.ListSortedFiles(imported))
+	entries, err := lineage.StatFiles(ctx, r.store.NewSnapshot(position), files)
 	for _, entry := range entries {
 		if restored, isRestored := r.tree.Restored[entry.Path]; isRestored && position == r.options.Position {
 			entry = restored

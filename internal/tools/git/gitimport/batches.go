@@ -52,7 +52,8 @@ type batchLimits struct {
 func buildAtomicBatch(files []gitrepo.File) (batch fileBatch, fits bool) {
 	pathBytes := 0
 	for _, file := range files {
-		if pathBytes += len(file.Path); pathBytes > change.MaxTotalPathBytes || !batch.hasRoom(file, batchLimits{maxAtomicFiles, maxAtomicBytes}) {
+		pathBytes += len(file.Path)
+		if pathBytes > change.MaxTotalPathBytes || !batch.hasRoom(file, batchLimits{maxAtomicFiles, maxAtomicBytes}) {
 			return batch, false
 		}
 		batch.addFile(file)
@@ -77,7 +78,9 @@ func isPut(file gitrepo.File) bool      { return file.Mode != 0 }
 type batchProcessor func(ctx context.Context, jobIndex int, reader gitrepo.ContentReader, batch fileBatch) error
 
 // runJobs distributes batches of files to options.JobCount jobs, which read their contents from source.
-func (r *importRun) runJobs(ctx context.Context, source gitrepo.Source, files iter.Seq2[gitrepo.File, error], process batchProcessor) error {
+func (r *importRun) runJobs(
+	ctx context.Context, source gitrepo.Source, files iter.Seq2[gitrepo.File, error], process batchProcessor,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	batches := make(chan fileBatch)
 	// Memory is bounded by one file of the largest size, however many jobs meet large files.

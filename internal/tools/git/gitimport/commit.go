@@ -149,7 +149,6 @@ func (c *commitImport) mergeCommit(ctx context.Context, snapshot client.Snapshot
 	if c.bases, err = c.merger.FindBases(ctx, c.tags, c.lineage, snapshot); err != nil {
 		return nil, c.describeMissingBase(ctx, err)
 	}
-	// Whatever does not depend on the head comes first, so that agents have little time to change the merged files.
 	if c.digest, c.hasDigest, err = c.bases.ComputeSourceDigest(ctx); err != nil {
 		return nil, err
 	}

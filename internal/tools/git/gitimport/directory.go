@@ -47,7 +47,8 @@ func (r *importRun) importDirectory(ctx context.Context, source *dirsource.Sourc
 	if r.head.Position() == 0 {
 		pass.allowedPaths = nil
 	}
-	if err := r.writer.saveStreams(ctx, pass, yieldFiles(plan.deletions, isDeletion), source.ListFiles(ctx)); err != nil || r.options.IsDryRun {
+	err = r.writer.saveStreams(ctx, pass, yieldFiles(plan.deletions, isDeletion), source.ListFiles(ctx))
+	if err != nil || r.options.IsDryRun {
 		return err
 	}
 	if conflict := pass.lastConflict; len(pass.lostFiles) > 0 {

@@ -18,7 +18,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/storemerge"
 )
 
-const unexportedWorkCause = "it would discard work on %d files that is in no export in the source; export and merge it first, or add --force"
+const unexportedWorkCause = "it would discard work on %d files that is in no export in the source; " +
+	"export and merge it first, or add --force"
 
 // checkReplacement lists the agents' edits that --replace removes. Without --force, an unmerged export must have each of them.
 func (c *commitImport) checkReplacement(ctx context.Context) error {
@@ -117,7 +118,8 @@ func (c *commitImport) refuseUnexportedWork(ctx context.Context, removed []overw
 		}
 	}
 	return cmp.Or(parentErr, mergeBaseErr, exportErr, fmt.Errorf(
-		"%w\nto keep the store's work on a branch, run %s, and repeat the import with %s", refusals.buildError(unexportedWorkCause), export, flags))
+		"%w\nto keep the store's work on a branch, run %s, and repeat the import with %s",
+		refusals.buildError(unexportedWorkCause), export, flags))
 }
 
 // excludeExported drops the writes whose stored state a merge of commit into the source would bring.
@@ -147,7 +149,9 @@ func (c *commitImport) findEqualFiles(ctx context.Context, commit string, writes
 			isEqual[path] = true
 		}
 	}
-	committed := slices.DeleteFunc(slices.Collect(maps.Values(files)), func(file gitrepo.File) bool { return file.Mode != stored[file.Path].Mode })
+	committed := slices.DeleteFunc(slices.Collect(maps.Values(files)), func(file gitrepo.File) bool {
+		return file.Mode != stored[file.Path].Mode
+	})
 	if err := c.merger.FetchFiles(ctx, committed); err != nil {
 		return nil, err
 	}

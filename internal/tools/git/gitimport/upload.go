@@ -46,7 +46,9 @@ type upload struct {
 	// mergedPaths have agents' edits.
 	mergedPaths map[string]bool
 
-	// The pass sets the remaining fields. digest is the tree digest of its files.
+	// The pass sets the remaining fields. isAtomic means that it is one change.
+	isAtomic bool
+	// digest is the tree digest of its files.
 	digest client.Hash
 	// lostFiles are those of the changes that lost a conflict, and lastConflict is one of the causes.
 	lostFiles    []gitrepo.File
@@ -98,7 +100,7 @@ func (w *changeWriter) saveStreams(ctx context.Context, pass *upload, deletions,
 // saveFiles saves files as one change if they fit.
 func (w *changeWriter) saveFiles(ctx context.Context, pass *upload, files []gitrepo.File) error {
 	batch, fits := buildAtomicBatch(files)
-	if !fits {
+	if pass.isAtomic = fits; !fits {
 		return w.saveStreams(ctx, pass, yieldFiles(files, isDeletion), yieldFiles(files, isPut))
 	}
 	reader, err := pass.source.OpenContentReader(ctx)
@@ -159,7 +161,9 @@ func (w *changeWriter) buildChange(ctx context.Context, pass *upload, reader git
 	return built, err
 }
 
-func (w *changeWriter) saveBatch(ctx context.Context, pass *upload, agent *client.Agent, reader gitrepo.ContentReader, batch fileBatch) error {
+func (w *changeWriter) saveBatch(
+	ctx context.Context, pass *upload, agent *client.Agent, reader gitrepo.ContentReader, batch fileBatch,
+) error {
 	built, err := w.buildChange(ctx, pass, reader, batch)
 	if err != nil {
 		return err
@@ -173,10 +177,11 @@ func (w *changeWriter) saveBatch(ctx context.Context, pass *upload, agent *clien
 		if receipt, err = saveretry.SaveChange(ctx, agent, built.Change); err != nil {
 			return err
 		}
-		if receipt.Status == client.StatusApplied {
-			time.Sleep(w.pacer.computePause(time.Now(), receipt.Position, time.Since(start)))
-		} else if len(receipt.Conflicts) == 0 {
+		if receipt.Status != client.StatusApplied && len(receipt.Conflicts) == 0 {
 			return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
+		}
+		if pause := w.pacer.computePause(time.Now(), receipt.Position, time.Since(start)); !pass.isAtomic {
+			time.Sleep(pause)
 		}
 	}
 	w.mutex.Lock()

@@ -189,7 +189,9 @@ func (l Lineage) FindReplacePosition() (position uint64, exists bool) {
 func (l Lineage) ListImportsSinceReplace() []protocol.ImportRecord {
 	for _, attempt := range slices.Backward(l.Attempts) {
 		if attempt.IsReplace && attempt.Commit != "" && !attempt.IsRolledBack && !attempt.IsUnfinished() {
-			return slices.DeleteFunc(slices.Clone(l.Imports), func(record protocol.ImportRecord) bool { return record.Position < attempt.EndPosition })
+			return slices.DeleteFunc(slices.Clone(l.Imports), func(record protocol.ImportRecord) bool {
+				return record.Position < attempt.EndPosition
+			})
 		}
 	}
 	return l.Imports

@@ -194,7 +194,8 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 	// Upstream may also have taken the files of an imported directory, or of another repository.
 	for _, record := range protocol.ParseImportRecords(tags) {
 		isAncestor := slices.ContainsFunc(b.ancestors, func(listed ancestor) bool { return listed.commit == record.Commit })
-		if record.Directory != "" && record.State == protocol.ImportExact || b.HasOtherRepository && lineage.IsCommitImport(record) && !isAncestor {
+		isOtherRepository := b.HasOtherRepository && lineage.IsCommitImport(record) && !isAncestor
+		if isOtherRepository || record.Directory != "" && record.State == protocol.ImportExact {
 			unmerged = append(unmerged, lineage.Export{Position: record.Position})
 		}
 	}
