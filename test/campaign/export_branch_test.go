@@ -192,3 +192,17 @@ func TestBinaryPatchIsTheSameWithoutSequencers(t *testing.T) {
 		}
 	}
 }
+
+func TestExportAfterAMixedImportIsTheSameWithoutTheExactOne(t *testing.T) {
+	f := startGitFixture(t, tree{"broken": "1", "deleted": "1", "upstream": "1", "type": "1"})
+	f.SaveFiles("agent", tree{"deleted": absent, "type": absent, "type/file": "2"})
+	f.commitEdits(tree{"broken": "2", "upstream": absent})
+	f.runCommand(0, "import .")
+	f.SaveStored("broken", testcluster.NewStoredPut("broken", 3, []byte("right"), content.Part{Data: []byte("wrong")}))
+	clone := f.createClone("--depth=1")
+	for _, repository := range []string{f.repository, clone} {
+		f.Run("export", repository, "--branch", "night")
+	}
+	require.Equal(t, gittest.RunGit(t, clone, "rev-parse", "night"), f.runGit("rev-parse", "night"))
+	require.Equal(t, "deleted\ntype\ntype/file", f.runGit("diff", "--name-only", "--no-renames", "main", "night"))
+}

@@ -122,3 +122,14 @@ func TestUpstreamFileAtThePathOfARevertedExportIsAConflict(t *testing.T) {
 	f.commitEdits(tree{"util": "settled"})
 	f.requireTreeAfterImport("", tree{"a": "1", "b": "1", "util": "settled"})
 }
+
+func TestReplaceAcceptsUpstreamsEditOfLinesWhoseRevertWasExported(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "base\n"})
+	f.SaveFiles("agent", tree{"a": "rejected\n"})
+	f.runCommand(0, "export . --branch first")
+	f.Run("revert", "2")
+	f.commitEdits(tree{"a": "upstream\n"})
+	f.requireRefusal(1, "import . --replace", "a: saved at position 3")
+	f.runCommand(0, "export . --branch second")
+	f.requireTreeAfterImport("--replace", tree{"a": "upstream\n"})
+}

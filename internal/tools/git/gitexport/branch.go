@@ -86,6 +86,9 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 			return nil, err
 		}
 	}
+	if base.Commit != "" && !lineage.IsExactImport(base) {
+		branch.trusted = r.findExactImport(ctx, base)
+	}
 	switch {
 	case tip != "" && base.Commit != branchBase.Commit:
 		branch.secondParent, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
@@ -97,6 +100,24 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 		}
 	}
 	return branch, err
+}
+
+// findExactImport returns the newest exact import before the mixed one base, if the repository has it and its tree is
+// as an export would write it. Starting from that tree saves writing and verifying all files. Otherwise it returns zero.
+func (r *exportRun) findExactImport(ctx context.Context, base protocol.ImportRecord) (none checkpoint) {
+	record := r.lineage.FindImport(lineage.IsExactImport)
+	if record.Commit == "" || r.lineage.HasModes(record.Commit) || r.lineage.HasModes(base.Commit) {
+		return none
+	}
+	isIrregular, err := gitrepo.Tree{Repository: r.Repository, ID: record.Commit}.HasIrregularEntry(ctx, base.Commit)
+	if err != nil || isIrregular {
+		return none
+	}
+	verified, err := r.verifyImport(ctx, record)
+	if err != nil {
+		return none
+	}
+	return verified
 }
 
 // selectBase returns the import that the new commits must descend from, or the zero record for a branch without one.

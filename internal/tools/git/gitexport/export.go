@@ -73,6 +73,8 @@ type exportRun struct {
 	tree *lineage.ExportedTree
 	// tipSkipsImport means that the branch's tip leaves out an import's changes, so it differs from the tree of its position.
 	tipSkipsImport bool
+	// trusted is branchState.trusted.
+	trusted checkpoint
 	// branches maps each branch to its commit before the export.
 	branches map[string]string
 	// undecodable lists the omitted versions that do not decode.
@@ -117,6 +119,7 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 	if err != nil {
 		return nil, err
 	}
+	run.trusted = branch.trusted
 	plan, err := run.planCommits(ctx, branch)
 	if err != nil {
 		return nil, err

@@ -91,9 +91,18 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		fmt.Fprintf(stream, "merge %s\n", planned.secondParent)
 	}
 	source := r.store.NewSnapshot(parent.head.Position)
+	discardsParent := source.Position() == 0 && parent.commit != ""
+	if discardsParent && r.trusted.commit != "" {
+		treeID, err := r.DescribeObject(ctx, r.trusted.commit+"^{tree}", "%(objectname)")
+		if err != nil {
+			return err
+		}
+		source = r.store.NewSnapshot(r.trusted.head.Position)
+		fmt.Fprintf(stream, "M 040000 %s \"\"\n", treeID)
+	}
 	followsSkip := r.tipSkipsImport && parent.commit != ""
 	if source.Position() == 0 || followsSkip || r.lineage.IsPartial(source.Position()) || r.lineage.IsPartial(planned.head.Position) {
-		source = r.store.NewSnapshot(0)
+		source, discardsParent = r.store.NewSnapshot(0), parent.commit != ""
 		fmt.Fprint(stream, "deleteall\n")
 	}
 	differences := r.listExportedDifferences(ctx, source, planned.head.Position)
@@ -105,10 +114,13 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		extraEntries = planned.modeChanges
 	}
 	omitted, err := r.writeFiles(ctx, stream, differences, extraEntries, planned.head.Position)
-	if err != nil || source.Position() > 0 || parent.commit == "" {
+	if err != nil || !discardsParent {
 		return err
 	}
-	// deleteall also removed the parent's versions of the omitted files.
+	// An omitted file stays as the parent has it.
+	for _, entry := range omitted {
+		fmt.Fprintf(stream, "D %s\n", gitformat.QuotePath(entry.Path))
+	}
 	parentFiles, err := gitrepo.Tree{Repository: r.Repository, ID: parent.commit}.FindFiles(ctx, lineage.ListPaths(omitted))
 	for _, file := range parentFiles {
 		fmt.Fprintf(stream, "M %s %s %s\n", gitformat.FormatMode(file.Mode), file.ObjectID, gitformat.QuotePath(file.Path))

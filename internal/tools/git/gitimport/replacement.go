@@ -23,7 +23,7 @@ const unexportedWorkCause = "it would discard work on %d files that is in no exp
 
 // checkReplacement lists the agents' edits that --replace removes. Without --force, an unmerged export must have each of them.
 func (c *commitImport) checkReplacement(ctx context.Context) error {
-	isMerged, err := c.listMergedPaths(ctx)
+	mergedPositions, err := c.listMergedPaths(ctx)
 	if err != nil {
 		return err
 	}
@@ -36,7 +36,7 @@ func (c *commitImport) checkReplacement(ctx context.Context) error {
 	for _, files := range []iter.Seq2[gitrepo.File, error]{c.commit.ListFiles(ctx), c.listSurplusFiles(ctx, c.head)} {
 		err := history.compareSource(ctx, files, func(ctx context.Context, write overwrite) error {
 			isWork, err := history.isAgentsWork(ctx, write)
-			if isWork && !isMerged[write.current.Path] {
+			if isWork && write.lastEdit > mergedPositions[write.current.Path] {
 				mutex.Lock()
 				defer mutex.Unlock()
 				removed = append(removed, write)
@@ -57,9 +57,9 @@ func (c *commitImport) checkReplacement(ctx context.Context) error {
 	return c.refuseUnexportedWork(ctx, removed)
 }
 
-// listMergedPaths returns the paths at which a merge would give the source's file too, so that the source has the agents' edits there.
-// It returns none if no merge is possible.
-func (c *commitImport) listMergedPaths(ctx context.Context) (map[string]bool, error) {
+// listMergedPaths maps each path at which a merge would give the source's file too to a position through which the source
+// has the agents' edits there. It returns none if no merge is possible.
+func (c *commitImport) listMergedPaths(ctx context.Context) (map[string]uint64, error) {
 	if c.unfinished.IsPartial() {
 		return nil, nil
 	}
@@ -75,14 +75,23 @@ func (c *commitImport) listMergedPaths(ctx context.Context) (map[string]bool, er
 	} else if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(plan.Paths, func(path string, _ bool) bool { return plan.MergedPaths[path] })
+	positions := map[string]uint64{}
+	for path := range plan.Paths {
+		if !plan.MergedPaths[path] {
+			positions[path] = c.head.Position()
+		}
+	}
 	for _, conflict := range plan.Conflicts {
-		delete(plan.Paths, conflict.Path)
+		if !conflict.IsUpstreamsText || plan.MergedPaths[conflict.Path] {
+			delete(positions, conflict.Path)
+		} else {
+			positions[conflict.Path] = bases.GetMergedPosition()
+		}
 	}
 	for _, rename := range plan.Renames {
-		plan.Paths[rename.OldPath] = plan.Paths[rename.NewPath]
+		positions[rename.OldPath] = positions[rename.NewPath]
 	}
-	return plan.Paths, nil
+	return positions, nil
 }
 
 func (c *commitImport) refuseUnexportedWork(ctx context.Context, removed []overwrite) error {

@@ -266,6 +266,16 @@ func (b *Bases) findCommonPosition() uint64 {
 	return b.snapshot.Position()
 }
 
+// GetMergedPosition returns the position of the newest export that the source descends from, or 0.
+func (b *Bases) GetMergedPosition() uint64 {
+	for _, listed := range slices.Backward(b.ancestors) {
+		if listed.record.Commit == "" {
+			return listed.position
+		}
+	}
+	return 0
+}
+
 // listHeads returns the ancestors up to position that no newer one descends from, newest first.
 func (b *Bases) listHeads(ctx context.Context, position uint64) (heads []string, _ error) {
 	var candidates []string

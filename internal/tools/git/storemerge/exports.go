@@ -226,7 +226,7 @@ func (m *Merger) advanceBase(ctx context.Context, base, export string, upstream 
 
 // findContainedChanges returns a function that reports whether merging export into tree would leave a path as it is.
 func (m *Merger) findContainedChanges(ctx context.Context, base, tree, export string) (func(path string) bool, error) {
-	_, isChanged, err := m.listMergeEffects(ctx, treemerge.Merge{Base: base, Ours: tree, Theirs: export})
+	_, effects, err := m.listMergeEffects(ctx, treemerge.Merge{Base: base, Ours: tree, Theirs: export})
 	if err != nil {
 		return nil, err
 	}
@@ -237,25 +237,36 @@ func (m *Merger) findContainedChanges(ctx context.Context, base, tree, export st
 			return nil, err
 		}
 		isDeleted[sides[0].Path] = sides[1].Mode == 0
-		changesNewPath = changesNewPath || sides[0].Mode == 0 && isChanged[sides[0].Path]
+		changesNewPath = changesNewPath || sides[0].Mode == 0 && effects[sides[0].Path] != noEffect
 	}
-	return func(path string) bool { return !isChanged[path] && (!isDeleted[path] || !changesNewPath) }, nil
+	return func(path string) bool { return effects[path] == noEffect && (!isDeleted[path] || !changesNewPath) }, nil
 }
 
-// listMergeEffects returns the merged tree, and the paths that conflict or at which it differs from merge.Ours.
-func (m *Merger) listMergeEffects(ctx context.Context, merge treemerge.Merge) (tree string, paths map[string]bool, _ error) {
+// mergeEffect is what a merge does to a path of Merge.Ours.
+type mergeEffect int
+
+const (
+	noEffect mergeEffect = iota
+	cleanChange
+	conflictingChange
+)
+
+// listMergeEffects returns the merged tree, and the paths that it affects.
+func (m *Merger) listMergeEffects(ctx context.Context, merge treemerge.Merge) (string, map[string]mergeEffect, error) {
 	merged, err := m.MergeTrees(ctx, merge)
 	if err != nil {
 		return "", nil, err
 	}
-	if paths, err = m.ListChangedPaths(ctx, merge.Ours, merged.Tree); err != nil {
-		return "", nil, err
+	paths, err := m.ListChangedPaths(ctx, merge.Ours, merged.Tree)
+	effects := map[string]mergeEffect{}
+	for path := range paths {
+		effects[path] = cleanChange
 	}
 	for path := range describeConflicts(merged.Conflicts) {
-		paths[path] = true
+		effects[path] = conflictingChange
 	}
 	m.markProgress()
-	return merged.Tree, paths, nil
+	return merged.Tree, effects, err
 }
 
 // checkExport adds to conflicts the paths at which result lacks a change that agents made after export.
@@ -264,10 +275,12 @@ func (m *Merger) checkExport(
 	ctx context.Context, export exportedTree, storeTree, result string, conflicts map[string]Conflict,
 ) (string, error) {
 	merge := treemerge.Merge{Base: export.tree, Ours: result, Theirs: storeTree, Winner: treemerge.Theirs}
-	restored, paths, err := m.listMergeEffects(ctx, merge)
+	restored, effects, err := m.listMergeEffects(ctx, merge)
 	reason := fmt.Sprintf("the source changes what agents changed or reverted after the export of position %d", export.position)
-	for path := range paths {
-		conflicts[path] = cmp.Or(conflicts[path], Conflict{Path: path, Reason: reason, ExportPosition: export.position})
+	for path, effect := range effects {
+		conflict := cmp.Or(conflicts[path], Conflict{Path: path, Reason: reason, ExportPosition: export.position, IsUpstreamsText: true})
+		conflict.IsUpstreamsText = conflict.IsUpstreamsText && effect == conflictingChange
+		conflicts[path] = conflict
 	}
 	if m.Winner == protocol.StoreWins {
 		return restored, err

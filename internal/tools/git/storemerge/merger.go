@@ -50,6 +50,8 @@ type Conflict struct {
 	Reason string `json:"reason"`
 	// ExportPosition is set if only the changes that agents made after that export conflict. Git's own merge does not see those.
 	ExportPosition uint64 `json:"export_position,omitempty"`
+	// IsUpstreamsText means that ExportPosition is set, and that the source has neither the exported lines nor the stored ones.
+	IsUpstreamsText bool `json:"-"`
 	// Winner is the side that resolved the conflict, if one did.
 	Winner string `json:"winner,omitempty"`
 }
