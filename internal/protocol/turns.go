@@ -8,8 +8,11 @@ import (
 
 // WaitForTurnCall waits in the advisory queue of the agents that lost a change on one file. No save needs a turn.
 var WaitForTurnCall = defineCall[WaitForTurn, Turn](70, "WaitForTurn", func(request *WaitForTurn) Profile {
-	return Profile{Class: PointClass, IsLongPoll: true, UnhedgedWait: request.Wait}
+	return Profile{Class: PointClass, IsLongPoll: true, UnhedgedWait: request.Wait + turnHedgeDelay}
 })
+
+// turnHedgeDelay keeps a busy indexer's callers from asking another, whose empty queue would give them a turn at once.
+const turnHedgeDelay = 200 * time.Millisecond
 
 // The limits to which an indexer reduces the durations of WaitForTurn.
 const (
