@@ -40,6 +40,8 @@ The state of versioning is therefore read before each batch. Every deletion remo
 
 - The mock followed AWS's documents, and so did the check of root elements. SeaweedFS answers `GetBucketLocation` with `<CreateBucketConfiguration>`, so every request without a region failed there. Only the run against the real server showed it.
 - minio-go hands its own HTTP client to the credential providers. With the check inside that client, the responses of a role's endpoint would be refused, so the chain has a client of its own.
+- The library's own retry seemed harmless. It rewinds the reader of the previous try, from which net/http may still be reading after an early response.
+  The race detector reported that in one of 20 runs. The transport now detaches the body before it returns.
 
 ## Not verified
 

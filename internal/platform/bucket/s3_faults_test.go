@@ -230,3 +230,20 @@ func TestS3NamesTheFailureOfEachSourceOfCredentials(t *testing.T) {
 	b = openBucket(t, new(buckettest.S3).Start(t))
 	requireFailure("only one of AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 }
+
+// The race detector sees a refused try that still reads data.
+func TestS3UploadReadsNoDataAfterAnEarlyResponse(t *testing.T) {
+	t.Parallel()
+	b := openMockS3(t, func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Length", "0")
+		_ = http.NewResponseController(writer).EnableFullDuplex() // HTTP/1 supports it
+		writer.WriteHeader(http.StatusPreconditionFailed)
+		writer.(http.Flusher).Flush()
+		_, _ = io.Copy(io.Discard, request.Body)
+	})
+	data, zeros := make([]byte, 8<<20), make([]byte, 8<<20)
+	for range 10 {
+		require.Error(t, b.Create(t.Context(), "a/1", data))
+		copy(data, zeros)
+	}
+}

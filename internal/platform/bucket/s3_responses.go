@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 )
 
 // maxDocumentBytes exceeds a listing of 1,000 keys of the greatest length.
@@ -28,6 +29,12 @@ type responseChecker struct{ next http.RoundTripper }
 
 // RoundTrip implements http.RoundTripper.
 func (c responseChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.Body != nil {
+		body := &detachableReader{source: request.Body}
+		defer body.detach()
+		request = request.Clone(request.Context())
+		request.Body = io.NopCloser(body) // as is the library's
+	}
 	response, err := c.next.RoundTrip(request)
 	if err != nil || response.StatusCode == http.StatusPartialContent && request.Header.Get("Range") != "" {
 		return response, err
@@ -47,6 +54,26 @@ func (c responseChecker) RoundTrip(request *http.Request) (*http.Response, error
 		return nil, fmt.Errorf("%w: it has the status %d and the body %.80q", errForeignResponse, response.StatusCode, body)
 	}
 	return response, nil
+}
+
+// detachableReader ends net/http's reads of a request's body, which can continue
+// after the response. The library's next try rewinds the same reader, and would lose bytes to them.
+type detachableReader struct {
+	mutex  sync.Mutex
+	source io.Reader
+}
+
+// Read implements io.Reader.
+func (r *detachableReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.source.Read(buffer)
+}
+
+func (r *detachableReader) detach() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.source = http.NoBody
 }
 
 // parseRootElement returns "" unless document is complete.
