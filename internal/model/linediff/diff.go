@@ -44,18 +44,30 @@ func ComputeEdits(oldLines, newLines []string) []Edit {
 
 // ComputeEditsContext is ComputeEdits, but stops with the error of ctx when that ends.
 func ComputeEditsContext(ctx context.Context, oldLines, newLines []string) ([]Edit, error) {
-	lineIDs := make(map[string]int, len(oldLines))
-	oldSide, newSide := newSide(oldLines, lineIDs), newSide(newLines, lineIDs)
+	oldSide, newSide := side{oldLines, make([]bool, len(oldLines))}, side{newLines, make([]bool, len(newLines))}
+	// Most edits are small, so only the lines between the common start and the common end are hashed.
+	start, oldEnd, newEnd := 0, len(oldLines), len(newLines)
+	for ; start < min(oldEnd, newEnd) && oldLines[start] == newLines[start]; start++ {
+		oldSide.isCommon[start], newSide.isCommon[start] = true, true
+	}
+	for ; start < min(oldEnd, newEnd) && oldLines[oldEnd-1] == newLines[newEnd-1]; oldEnd, newEnd = oldEnd-1, newEnd-1 {
+		oldSide.isCommon[oldEnd-1], newSide.isCommon[newEnd-1] = true, true
+	}
+	lineIDs := make(map[string]int, oldEnd-start)
+	oldIDs, newIDs := assignIDs(oldLines[start:oldEnd], lineIDs), assignIDs(newLines[start:newEnd], lineIDs)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	search := bisection{old: oldSide.selectShared(newSide, len(lineIDs)), new: newSide.selectShared(oldSide, len(lineIDs))}
+	search := bisection{
+		old: selectShared(oldIDs, newIDs, len(lineIDs), oldSide.isCommon[start:]),
+		new: selectShared(newIDs, oldIDs, len(lineIDs), newSide.isCommon[start:]),
+	}
 	search.markCommonLines(ctx, 0, len(search.old.ids), 0, len(search.new.ids))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	oldSide.slideChangesDown()
-	newSide.slideChangesDown()
+	oldSide.slideChanges(newSide)
+	newSide.slideChanges(oldSide)
 
 	var edits []Edit
 	for oldIndex, newIndex := 0, 0; oldIndex < len(oldLines) || newIndex < len(newLines); oldIndex, newIndex = oldIndex+1, newIndex+1 {
@@ -68,13 +80,8 @@ func ComputeEditsContext(ctx context.Context, oldLines, newLines []string) ([]Ed
 	return edits, nil
 }
 
-// side is one text, with each distinct line as an integer.
-type side struct {
-	ids      []int
-	isCommon []bool
-}
-
-func newSide(lines []string, lineIDs map[string]int) side {
+// assignIDs returns each distinct line as an integer.
+func assignIDs(lines []string, lineIDs map[string]int) []int {
 	ids := make([]int, len(lines))
 	for index, line := range lines {
 		id, isKnown := lineIDs[line]
@@ -84,17 +91,23 @@ func newSide(lines []string, lineIDs map[string]int) side {
 		}
 		ids[index] = id
 	}
-	return side{ids, make([]bool, len(lines))}
+	return ids
 }
 
-// selectShared drops the lines that other lacks: they cannot be common, and would only lengthen the search.
-func (s side) selectShared(other side, idCount int) subsequence {
+// subsequence is some of a text's lines. sourceIndexes are their indexes in isCommon.
+type subsequence struct {
+	isCommon           []bool
+	ids, sourceIndexes []int
+}
+
+// selectShared drops the lines that otherIDs lacks: they cannot be common, and would only lengthen the search.
+func selectShared(ids, otherIDs []int, idCount int, isCommon []bool) subsequence {
 	isInOther := make([]bool, idCount)
-	for _, id := range other.ids {
+	for _, id := range otherIDs {
 		isInOther[id] = true
 	}
-	shared := subsequence{s, make([]int, 0, len(s.ids)), make([]int, 0, len(s.ids))}
-	for index, id := range s.ids {
+	shared := subsequence{isCommon, make([]int, 0, len(ids)), make([]int, 0, len(ids))}
+	for index, id := range ids {
 		if isInOther[id] {
 			shared.ids, shared.sourceIndexes = append(shared.ids, id), append(shared.sourceIndexes, index)
 		}
@@ -102,41 +115,65 @@ func (s side) selectShared(other side, idCount int) subsequence {
 	return shared
 }
 
+// side is one text.
+type side struct {
+	lines    []string
+	isCommon []bool
+}
+
 func (s side) skipChanged(index int) int {
-	for index < len(s.ids) && !s.isCommon[index] {
+	for index < len(s.lines) && !s.isCommon[index] {
 		index++
 	}
 	return index
 }
 
-// slideChangesDown moves each run of changed lines to its last equivalent offset,
-// after joining it with the runs that it can reach. The same edit in two
-// texts then has the same offset, so that a merge applies it once.
-func (s side) slideChangesDown() {
-	for start := 0; start < len(s.ids); start++ {
+// slideChanges gives each run of changed lines a canonical offset, where repeated lines allow several, after joining it with the
+// runs that it can reach. As in git, that is the last offset at which it faces a change of other, or else the last of all. So a
+// replaced line is one edit, and the same edit in two texts has the same offset.
+func (s side) slideChanges(other side) {
+	// otherChangesAfter[count] means that a changed line of other follows its first count common lines.
+	otherChangesAfter, commonCount := make([]bool, len(other.lines)+1), 0
+	for _, isCommon := range other.isCommon {
+		if isCommon {
+			commonCount++
+		} else {
+			otherChangesAfter[commonCount] = true
+		}
+	}
+	commonCount = 0
+	for start := 0; start < len(s.lines); start, commonCount = start+1, commonCount+1 {
 		end := s.skipChanged(start)
 		if end == start {
 			continue
 		}
-		for start > 0 && s.ids[start-1] == s.ids[end-1] {
-			start, end = start-1, end-1
+		slideUp := func() {
+			start, end, commonCount = start-1, end-1, commonCount-1
 			s.isCommon[start], s.isCommon[end] = false, true
-			for start > 0 && !s.isCommon[start-1] {
-				start--
+		}
+		alignedEnd := 0
+		for length := 0; length != end-start; {
+			for start > 0 && s.lines[start-1] == s.lines[end-1] {
+				for slideUp(); start > 0 && !s.isCommon[start-1]; {
+					start--
+				}
+			}
+			for length, alignedEnd = end-start, 0; ; start, commonCount = start+1, commonCount+1 {
+				if otherChangesAfter[commonCount] {
+					alignedEnd = end
+				}
+				if end == len(s.lines) || s.lines[start] != s.lines[end] {
+					break
+				}
+				s.isCommon[start], s.isCommon[end] = true, false
+				end = s.skipChanged(end)
 			}
 		}
-		for ; end < len(s.ids) && s.ids[start] == s.ids[end]; start++ {
-			s.isCommon[start], s.isCommon[end] = true, false
-			end = s.skipChanged(end)
+		for alignedEnd != 0 && end > alignedEnd {
+			slideUp()
 		}
 		start = end
 	}
-}
-
-type subsequence struct {
-	source        side
-	ids           []int
-	sourceIndexes []int
 }
 
 // bisection is the linear-space form of Myers' O(ND) algorithm.
@@ -146,8 +183,8 @@ type bisection struct {
 }
 
 func (b *bisection) markPair(oldIndex, newIndex int) {
-	b.old.source.isCommon[b.old.sourceIndexes[oldIndex]] = true
-	b.new.source.isCommon[b.new.sourceIndexes[newIndex]] = true
+	b.old.isCommon[b.old.sourceIndexes[oldIndex]] = true
+	b.new.isCommon[b.new.sourceIndexes[newIndex]] = true
 }
 
 func (b *bisection) markCommonLines(ctx context.Context, oldStart, oldEnd, newStart, newEnd int) {

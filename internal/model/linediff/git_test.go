@@ -97,7 +97,7 @@ func TestMergeAgreesWithGitOnDistinctLines(t *testing.T) {
 
 func TestMergeMostlyAgreesWithGitOnRepeatedLines(t *testing.T) {
 	comparison := compareRandomMerges(t, 50)
-	require.GreaterOrEqual(t, comparison.equalCount+comparison.bothConflictCount, int(*mergeSeedCount)*97/100)
+	require.GreaterOrEqual(t, comparison.equalCount+comparison.bothConflictCount, int(*mergeSeedCount)*99/100)
 }
 
 // TestMergeAgreesWithGitOnAHistory reverts each edit of each file after the file's next 1, 3 and 10 edits.

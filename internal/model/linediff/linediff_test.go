@@ -62,6 +62,7 @@ func TestMergeTexts(t *testing.T) {
 		"separate edits":     {"a\nb\nc\n", "A\nb\nc\n", "a\nb\nC\n", "A\nb\nC\n"},
 		"identical edits":    {"a\nb\nc\nd\n", "A\nb\nc\nd\n", "A\nb\nc\n", "A\nb\nc\n"},
 		"ambiguous offset":   {"a\nb\nx\nx\nc\n", "A\nb\nx\nx\nx\nc\n", "a\nb\nx\nx\nx\nc\n", "A\nb\nx\nx\nx\nc\n"},
+		"one of equal lines": {"a\nx\nx\nx\nb\n", "a\n1\nx\nx\nb\n", "a\nx\nx\nb\n", "a\n1\nx\nb\n"},
 		"same line":          {"a\nb\nc\n", "a\n1\nc\n", "a\n2\nc\n", "a\n<<<<<<< L\n1\n=======\n2\n>>>>>>> R\nc\n"},
 		"adjacent lines":     {"a\nb\n", "A\nb\n", "a\nB\n", "<<<<<<< L\nA\nb\n=======\na\nB\n>>>>>>> R\n"},
 		"edit and deletion":  {"a\nb\n", "a\n", "a\nB\n", "a\n<<<<<<< L\n=======\nB\n>>>>>>> R\n"},
