@@ -56,7 +56,7 @@ func (s *readSession) watchHistory(flags *historyFlags) error {
 		if err == nil {
 			err = s.printEvent(flags, event)
 		}
-		if err != nil {
+		if err != nil || flags.hasReachedLimit() {
 			return err
 		}
 	}
