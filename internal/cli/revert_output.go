@@ -57,7 +57,8 @@ func (f *revertFlags) newReport(plan *revert.Plan) revertReport {
 			entry.Position, entry.Agent, entry.Reason, entry.HasMarkers = file.OtherPosition, file.OtherAgent, file.Conflict, file.HasMarkers
 			report.Conflicts = append(report.Conflicts, entry)
 		case file.SavedAt != 0 || listsUnsavedFiles && file.IsPending():
-			if entry.Kind = client.KindPut; file.IsDeletion() {
+			entry.Kind = client.KindPut
+			if file.IsDeletion() {
 				entry.Kind = client.KindDelete
 			}
 			report.Files = append(report.Files, entry)
@@ -93,7 +94,8 @@ func (f *revertFlags) printPlan(plan *revert.Plan) error {
 		if file.HasMarkers {
 			action = "mark"
 		}
-		if fmt.Fprintf(&text, "%-6s %s: ", action, quoteText(file.path)); file.Position != 0 {
+		fmt.Fprintf(&text, "%-6s %s: ", action, quoteText(file.path))
+		if file.Position != 0 {
 			fmt.Fprintf(&text, "edited by agent %s at position %d; ", file.Agent, file.Position)
 		}
 		fmt.Fprintln(&text, revertReasonDescriptions[file.Reason])

@@ -32,7 +32,8 @@ func (h *benchmarkHistory) saveLines(agentName string, paths []string, lineCount
 			h.lines[path] = strings.SplitAfter(generateLines("a line of ordinary source code in "+path+" ", lineCount), "\n")
 			h.expected[path] = append([]string(nil), h.lines[path]...)
 		}
-		if h.lines[path][index] = line; agentName != "reverted" {
+		h.lines[path][index] = line
+		if agentName != "reverted" {
 			h.expected[path][index] = line
 		}
 		files = append(files, client.Put(path, []byte(strings.Join(h.lines[path], "")), client.BaseVersion(h.versions[path])))

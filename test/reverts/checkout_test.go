@@ -79,7 +79,8 @@ func TestRefusedNoCommitWritesNothingAndAdvisesARemedy(t *testing.T) {
 			remedies := f.listRemedies(f.RunIn(directory, 1, arguments...).Stderr)
 			require.Equal(f.T, expected, gittest.ReadTree(f.T, directory))
 			require.Len(f.T, remedies, 1)
-			if f.RunIn(directory, 0, remedies[0]...); name == "stale" {
+			f.RunIn(directory, 0, remedies[0]...)
+			if name == "stale" {
 				f.RunIn(directory, 0, arguments...)
 			}
 			require.Equal(f.T, applyEdits(expected, tree{"a": "1"}), gittest.ReadTree(f.T, directory))

@@ -20,7 +20,8 @@ func newTextScenario(history, reason, expected string) (created scenario) {
 	for letters := range strings.FieldsSeq(history) {
 		created.changes = append(created.changes, tree{"a": expandLines(letters)})
 	}
-	if created.edits = (tree{"a": expandLines(expected)}); reason != "" {
+	created.edits = tree{"a": expandLines(expected)}
+	if reason != "" {
 		created.conflicts = tree{"a": reason}
 	}
 	return created
@@ -58,16 +59,17 @@ func TestRevertOfFilesThatAreNotText(t *testing.T) {
 		".gitattributes": "*.lock -merge\n*.log merge=union\n", "sub/a.lock": "a\nb\nc\n", "a.log": "a\n",
 	}
 	startFixture(t).runScenarios(original, map[string]scenario{
-		"no-later-edit": {[]tree{{"binary": "\x00", "text": "symlink:a", "link": "executable:", "module": otherSubmodule}}, nil, nil},
-		"binary":        {[]tree{{"binary": "\x00\nA\nb\nc\n"}, {"binary": "\x00\nA\nb\nC\n"}}, tree{"binary": "unmergeable"}, nil},
-		"binary-mode":   {[]tree{{"binary": "\x00"}, {"binary": "executable:\x00"}}, nil, tree{"binary": "executable:" + binary}},
-		"mode":          {[]tree{{"text": "executable:a\nb\nc\n"}, {"text": "executable:other"}}, nil, tree{"text": "other"}},
-		"symlink":       {[]tree{{"link": "symlink:A\nb\nc"}, {"link": "symlink:A\nb\nC"}}, tree{"link": "unmergeable"}, nil},
-		"now-a-symlink": {[]tree{{"text": "A\nb\nc\n"}, {"text": "symlink:A\nb\nc\n"}}, tree{"text": "unmergeable"}, nil},
-		"submodule":     {[]tree{{"module": otherSubmodule}, {"module": thirdSubmodule}}, tree{"module": "unmergeable"}, nil},
-		"now-deleted":   {[]tree{{"text": "A\nb\nc\n"}, {"text": absent}}, tree{"text": "removed"}, nil},
-		"attribute":     {[]tree{{"sub/a.lock": "A\nb\nc\n"}, {"sub/a.lock": "A\nb\nC\n"}}, tree{"sub/a.lock": "unmergeable"}, nil},
-		"union":         {[]tree{{"a.log": "a\nb\n"}, {"a.log": "a\nb\nc\n"}}, tree{"a.log": "overlap"}, nil},
+		"no-later-edit":   {[]tree{{"binary": "\x00", "text": "symlink:a", "link": "executable:", "module": otherSubmodule}}, nil, nil},
+		"binary":          {[]tree{{"binary": "\x00\nA\nb\nc\n"}, {"binary": "\x00\nA\nb\nC\n"}}, tree{"binary": "unmergeable"}, nil},
+		"binary-restored": {[]tree{{"binary": "\x00"}, {"binary": binary}}, tree{"binary": "removed"}, nil},
+		"binary-mode":     {[]tree{{"binary": "\x00"}, {"binary": "executable:\x00"}}, nil, tree{"binary": "executable:" + binary}},
+		"mode":            {[]tree{{"text": "executable:a\nb\nc\n"}, {"text": "executable:other"}}, nil, tree{"text": "other"}},
+		"symlink":         {[]tree{{"link": "symlink:A\nb\nc"}, {"link": "symlink:A\nb\nC"}}, tree{"link": "unmergeable"}, nil},
+		"now-a-symlink":   {[]tree{{"text": "A\nb\nc\n"}, {"text": "symlink:A\nb\nc\n"}}, tree{"text": "unmergeable"}, nil},
+		"submodule":       {[]tree{{"module": otherSubmodule}, {"module": thirdSubmodule}}, tree{"module": "unmergeable"}, nil},
+		"now-deleted":     {[]tree{{"text": "A\nb\nc\n"}, {"text": absent}}, tree{"text": "removed"}, nil},
+		"attribute":       {[]tree{{"sub/a.lock": "A\nb\nc\n"}, {"sub/a.lock": "A\nb\nC\n"}}, tree{"sub/a.lock": "unmergeable"}, nil},
+		"union":           {[]tree{{"a.log": "a\nb\n"}, {"a.log": "a\nb\nc\n"}}, tree{"a.log": "overlap"}, nil},
 	})
 }
 

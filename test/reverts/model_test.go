@@ -31,8 +31,10 @@ type lineCounts map[[2]string]int
 func (c lineCounts) addFiles(files tree, sign int) {
 	for path, content := range files {
 		for line := range strings.Lines(content) {
-			if c[[2]string{path, line}] += sign; c[[2]string{path, line}] == 0 {
-				delete(c, [2]string{path, line})
+			key := [2]string{path, line}
+			c[key] += sign
+			if c[key] == 0 {
+				delete(c, key)
 			}
 		}
 	}
@@ -75,7 +77,8 @@ func TestRevertModel(t *testing.T) {
 
 func (m *model) generateLines(count int) (lines []string) {
 	for range count {
-		if m.lineCount++; m.hasRepeatedLines && m.random.IntN(3) == 0 {
+		m.lineCount++
+		if m.hasRepeatedLines && m.random.IntN(3) == 0 {
 			lines = append(lines, repeatedLines[m.random.IntN(len(repeatedLines))])
 		} else {
 			lines = append(lines, fmt.Sprintln("line", m.lineCount))
@@ -180,7 +183,8 @@ func (m *model) checkRevert(since string, statistics *modelStatistics) {
 	}
 	if m.Invoke(testcluster.Invocation{Arguments: slices.Concat(arguments, []string{"--dry-run"})}).ExitCode != 0 {
 		reasons, remedies := m.requireRefusal(arguments...)
-		if statistics.refusalCount++; gitResult != nil {
+		statistics.refusalCount++
+		if gitResult != nil {
 			statistics.extraRefusalCount++
 			for path, reason := range reasons {
 				require.True(m.T, m.hasRepeatedLines || reason == "removed", "git reverts %s, which has the conflict %s", path, reason)

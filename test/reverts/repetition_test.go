@@ -1,9 +1,12 @@
 package reverts
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -132,6 +135,37 @@ func TestRevertMergesWhatIsSavedAfterItsPlan(t *testing.T) {
 			}
 		})
 	}
+}
+
+// An agent that does not wait for its outcomes usually has a newer version in flight, so the revert may never win.
+func TestRevertOfAContendedFileEnds(t *testing.T) {
+	f, ctx := startFixture(t), testcluster.NewContext(t)
+	f.saveFiles("setup", tree{"a": "a\n-\n0\n", "b": "1"})
+	position := f.saveFiles("reverted", tree{"a": "A\n-\n0\n", "b": "2"})
+	agent, err := f.Store.OpenAgent(ctx, "other")
+	require.NoError(t, err)
+	_, err = agent.Save(ctx, client.Change{Files: []client.Operation{client.Put("d/a", []byte("A\n-\n1\n"), client.BaseVersion(2))}})
+	require.NoError(t, err)
+	writing, stop := context.WithCancel(ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() {
+		for ; writing.Err() == nil; time.Sleep(time.Millisecond) {
+			sequence := agent.NextSequence()
+			put := client.Put("d/a", fmt.Appendf(nil, "A\n-\n%d\n", sequence), client.BaseSequence(sequence-1))
+			_, _ = agent.Submit(client.Change{Files: []client.Operation{put}}) // an overload only slows the writer
+		}
+	})
+	result := f.Invoke(testcluster.Invocation{Arguments: []string{"revert", position, "--json"}})
+	if result.ExitCode != 0 {
+		require.Equal(t, exitConflict, result.ExitCode, result.Stderr)
+		require.Equal(t, "contended", f.decodeReport(result.Stdout).Conflicts[0].Reason)
+		require.Equal(t, "2", f.readFiles()["b"])
+		f.RunIn("", 0, f.listRemedies(result.Stderr)[0]...)
+	}
+	t.Log("exit code", result.ExitCode)
+	require.Equal(t, "1", f.readFiles()["b"])
 }
 
 // The change of a killed revert may be published after the next one has read the head.

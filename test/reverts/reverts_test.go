@@ -1,4 +1,4 @@
-// Package reverts tests the revert command on real clusters.
+// Package reverts tests revert, and the commands that find what to revert, on real clusters.
 package reverts
 
 import (

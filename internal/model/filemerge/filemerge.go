@@ -38,11 +38,30 @@ type Options struct {
 
 // Merge applies the edit from base to theirs to ours. base is absent if both sides added the file, which is then executable if either is.
 func Merge(base, ours, theirs File, options Options) (File, Outcome) {
+	conflictCount := 0
+	merged, isMerged := MergeWith(base, ours, theirs, options.Driver, func() (content []byte) {
+		if options.Driver == gitattributes.MergeUnion {
+			return linediff.MergeUnion(base.Content, ours.Content, theirs.Content)
+		}
+		content, conflictCount = linediff.MergeTexts(base.Content, ours.Content, theirs.Content, options.OursLabel, options.TheirsLabel)
+		return content
+	})
+	switch {
+	case !isMerged:
+		return File{}, Unmergeable
+	case conflictCount > 0:
+		return merged, Markers
+	}
+	return merged, Clean
+}
+
+// MergeWith is Merge, but takes the content from mergeLines if the two sides changed a text in different ways.
+func MergeWith(base, ours, theirs File, driver gitattributes.MergeDriver, mergeLines func() []byte) (merged File, isMerged bool) {
 	hasBase := base.Mode != 0
 	if !ours.isRegular() || !theirs.isRegular() || hasBase && !base.isRegular() {
-		return File{}, Unmergeable
+		return File{}, false
 	}
-	merged, conflictCount := ours, 0
+	merged = ours
 	if ours.Mode == cmp.Or(base.Mode, change.ModeFile) {
 		merged.Mode = theirs.Mode
 	}
@@ -50,18 +69,13 @@ func Merge(base, ours, theirs File, options Options) (File, Outcome) {
 	case bytes.Equal(ours.Content, theirs.Content), hasBase && bytes.Equal(base.Content, theirs.Content):
 	case hasBase && bytes.Equal(base.Content, ours.Content):
 		merged.Content = theirs.Content
-	case options.Driver == gitattributes.MergeBinary,
+	case driver == gitattributes.MergeBinary,
 		linediff.IsBinary(base.Content), linediff.IsBinary(ours.Content), linediff.IsBinary(theirs.Content):
-		return File{}, Unmergeable
-	case options.Driver == gitattributes.MergeUnion:
-		merged.Content = linediff.MergeUnion(base.Content, ours.Content, theirs.Content)
+		return File{}, false
 	default:
-		merged.Content, conflictCount = linediff.MergeTexts(base.Content, ours.Content, theirs.Content, options.OursLabel, options.TheirsLabel)
+		merged.Content = mergeLines()
 	}
-	if conflictCount > 0 {
-		return merged, Markers
-	}
-	return merged, Clean
+	return merged, true
 }
 
 // IsReversible reports whether merged, the result of Merge, yields ours again in a clean merge from theirs back to base.

@@ -25,7 +25,8 @@ func (p *Plan) findCollisions(ctx context.Context) error {
 	writes, ancestors := map[string]*File{}, map[string]client.Entry{}
 	var creations []*File
 	for _, file := range p.listPendingFiles() {
-		if writes[file.Path] = file; file.isCreation() {
+		writes[file.Path] = file
+		if file.isCreation() {
 			creations = append(creations, file)
 			for _, ancestor := range listAncestors(file.Path) {
 				ancestors[ancestor] = client.Entry{}
@@ -56,7 +57,8 @@ func (p *Plan) findCollisions(ctx context.Context) error {
 		return 0, nil
 	}
 	return runInParallel(ctx, creations, func(ctx context.Context, file *File) (err error) {
-		if file.OtherPosition, err = findVersion(ctx, file.Path); file.OtherPosition != 0 {
+		file.OtherPosition, err = findVersion(ctx, file.Path)
+		if file.OtherPosition != 0 {
 			file.Conflict = ReasonCollision
 		}
 		return err

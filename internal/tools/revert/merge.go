@@ -1,6 +1,7 @@
 package revert
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,7 +9,10 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/filemerge"
+	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 )
 
 // Reason says why a file cannot be reverted.
@@ -39,6 +43,16 @@ type version struct {
 	content []byte
 }
 
+func newMergedVersion(path string, file filemerge.File) version {
+	if file.Content == nil {
+		file.Content = []byte{}
+	}
+	entry := client.Entry{Path: path, Mode: file.Mode, Size: uint64(len(file.Content)), SHA256: sha256.Sum256(file.Content)}
+	return version{entry, file.Content}
+}
+
+func (v *version) getFile() filemerge.File { return filemerge.File{Mode: v.Mode, Content: v.content} }
+
 func (v *version) isAbsent() bool { return v.Mode == 0 }
 
 func (v *version) isRegular() bool {
@@ -57,7 +71,7 @@ type merger struct {
 	store *client.Client
 	// resolution is linediff.KeepOurs to keep the current side of a conflict, and KeepTheirs to take the step's.
 	resolution linediff.Resolution
-	attributes *attributeLoader
+	rules      *pathrules.Rules
 }
 
 // applySteps returns current with steps applied in order, and the reason of the first conflict.
@@ -69,7 +83,7 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	if len(steps) == 0 {
 		return current, "", nil
 	}
-	isMergeable, err := m.attributes.isMergeable(ctx, current.Path)
+	driver, err := m.rules.GetMergeDriver(current.Path)
 	if err != nil {
 		return version{}, "", err
 	}
@@ -84,11 +98,11 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 		} else if err != nil {
 			return version{}, "", err
 		}
-		if inputs = append(inputs, loaded); len(inputs) == 3 {
-			merged, stepReason := m.mergeVersions(inputs[1], inputs[0], inputs[2], isMergeable)
-			if inputs = append(inputs[:0], merged); reason == "" {
-				reason = stepReason
-			}
+		inputs = append(inputs, loaded)
+		if len(inputs) == 3 {
+			merged, stepReason := m.mergeVersions(inputs[1], inputs[0], inputs[2], driver)
+			inputs = append(inputs[:0], merged)
+			reason = cmp.Or(reason, stepReason)
 		}
 	}
 	return inputs[0], reason, nil
@@ -110,14 +124,16 @@ func loadContents(ctx context.Context, store *client.Client, versions []version)
 		yieldNext := func(content []byte, err error) {
 			if isOpen {
 				loaded := remaining[0]
-				if remaining = remaining[1:]; loaded.content == nil {
+				remaining = remaining[1:]
+				if loaded.content == nil {
 					loaded.content = content
 				}
 				isOpen = yield(loaded, err)
 			}
 		}
 		for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(_ client.Entry, err error) { yieldNext(nil, err) }) {
-			if yieldNext(file.Content, err); !isOpen {
+			yieldNext(file.Content, err)
+			if !isOpen {
 				return
 			}
 		}
@@ -131,8 +147,9 @@ func (m merger) resolveFile(ours, theirs version) version {
 	return theirs
 }
 
-// mergeVersions differs from git's merge in one rule: it is a conflict if ours has already removed what theirs removes.
-func (m merger) mergeVersions(base, ours, theirs version, isMergeable bool) (version, Reason) {
+// mergeVersions differs from the merge of a sync in two rules. It is a conflict if ours has already removed what theirs
+// removes, because that text may have moved. And the union driver is not used, because it would keep the reverted lines.
+func (m merger) mergeVersions(base, ours, theirs version, driver gitattributes.MergeDriver) (version, Reason) {
 	switch {
 	case ours.equals(&base):
 		return theirs, ""
@@ -142,30 +159,27 @@ func (m merger) mergeVersions(base, ours, theirs version, isMergeable bool) (ver
 		return m.resolveFile(ours, theirs), ReasonRemoved
 	case theirs.isAbsent():
 		return m.resolveFile(ours, theirs), ReasonEdited
-	case !ours.isRegular() || !theirs.isRegular() || !base.isRegular() && !base.isAbsent():
-		return m.resolveFile(ours, theirs), ReasonUnmergeable
 	}
-	isText := isMergeable && !slices.ContainsFunc([][]byte{base.content, ours.content, theirs.content}, linediff.IsBinary)
-	merged, reason := ours, Reason("")
+	var lines linediff.Result
+	mergeLines := func() []byte {
+		lines = linediff.MergeAndResolve(base.content, ours.content, theirs.content, m.resolution)
+		return lines.Content
+	}
+	merged, isMerged := filemerge.MergeWith(base.getFile(), ours.getFile(), theirs.getFile(), driver, mergeLines)
 	switch {
-	case ours.SHA256 == base.SHA256:
-		merged = theirs
-	case theirs.SHA256 == base.SHA256:
-	case !isText:
-		merged, reason = m.resolveFile(ours, theirs), ReasonUnmergeable
+	case !isMerged:
+		return m.resolveFile(ours, theirs), ReasonUnmergeable
 	case base.isAbsent():
-		merged, reason = m.resolveFile(ours, theirs), ReasonOverlap
-	default:
-		result := linediff.MergeAndResolve(base.content, ours.content, theirs.content, m.resolution)
-		merged = version{client.Entry{Path: ours.Path, Size: uint64(len(result.Content)), SHA256: sha256.Sum256(result.Content)}, result.Content}
-		if result.ConflictCount > 0 {
-			reason = ReasonOverlap
-		} else if result.CommonDeletionCount > 0 {
-			reason = ReasonRemoved
-		}
+		return m.resolveFile(ours, theirs), ReasonOverlap
+	case ours.SHA256 == theirs.SHA256:
+		mergeLines() // only to count the common deletions
 	}
-	if merged.Mode = ours.Mode; ours.Mode == base.Mode || base.isAbsent() && m.resolution == linediff.KeepTheirs {
-		merged.Mode = theirs.Mode
+	result := newMergedVersion(ours.Path, merged)
+	switch {
+	case lines.ConflictCount > 0:
+		return result, ReasonOverlap
+	case lines.CommonDeletionCount > 0:
+		return result, ReasonRemoved
 	}
-	return merged, reason
+	return result, ""
 }

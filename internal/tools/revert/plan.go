@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 )
 
 const requestParallelism = 32
@@ -69,7 +70,7 @@ type Plan struct {
 func BuildPlan(ctx context.Context, store *client.Client, selection *Selection, position uint64, options Options) (*Plan, error) {
 	tree := store.NewSnapshot(position)
 	p := &Plan{store: store, selection: selection, options: options, tree: tree}
-	p.merger = merger{store, linediff.KeepTheirs, &attributeLoader{tree: tree}}
+	p.merger = merger{store, linediff.KeepTheirs, pathrules.NewStored(ctx, store, position)}
 	entries, err := tree.StatFiles(ctx, slices.Sorted(maps.Keys(selection.edits)))
 	if err != nil {
 		return nil, err
@@ -153,7 +154,8 @@ func (p *Plan) mergeFiles(ctx context.Context, files []*File) error {
 		if p.options.IsForced {
 			file.Conflict = ""
 		}
-		if file.needsWrite = !file.result.equals(&file.current); file.result.Version != 0 {
+		file.needsWrite = !file.result.equals(&file.current)
+		if file.result.Version != 0 {
 			file.result.content = nil // it is read again when its change is saved
 		}
 		return err
@@ -180,7 +182,8 @@ func (p *Plan) ListForcedConflicts(ctx context.Context) ([]*File, error) {
 	forced.Files = nil
 	for _, file := range p.Files {
 		copied := *file
-		if forced.Files = append(forced.Files, &copied); file.Conflict != "" && file.Conflict != ReasonContended {
+		forced.Files = append(forced.Files, &copied)
+		if file.Conflict != "" && file.Conflict != ReasonContended {
 			copied.Conflict, resolved = "", append(resolved, &copied)
 		}
 	}
@@ -193,7 +196,8 @@ func (p *Plan) checkContents(ctx context.Context, files []*File) error {
 	filesByPath := map[string]*File{}
 	var equalEntries []client.Entry
 	for _, file := range files {
-		if filesByPath[file.Path] = file; file.Conflict == "" && !file.needsWrite && file.result.Version != file.current.Version {
+		filesByPath[file.Path] = file
+		if file.Conflict == "" && !file.needsWrite && file.result.Version != file.current.Version {
 			equalEntries = append(equalEntries, file.current.Entry)
 		}
 	}

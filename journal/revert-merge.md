@@ -1,0 +1,80 @@
+# Revert as a three-way merge
+
+## Problem
+
+`revert` restored whole files. Any later edit of a file, even 30 lines away, left that file out, and `--force` dropped the edit. On a real repository, `revert --agent` restored 0 of 3 files.
+Because it left files out, it could undo half of a move. About 800 lines guessed moves by similarity ([revert-dependencies.md](revert-dependencies.md), and the `bug-revert-*` entries), and three known cases still lost text.
+
+## What is atomic
+
+| Option | Verdict |
+| --- | --- |
+| Each file, with guessed groups | The old design. Each better guess left a smaller gap. |
+| Each change | Still splits a move that took two changes. |
+| **The whole command** | Kept. It needs no guess. The price is refusals, so `--exclude`, `--ignore-dependencies` and `--no-commit` go with it. |
+
+The price, on the 973 commits of this project up to ce48c43, each saved as one change and reverted alone
+(`go test ./test/reverts -v -run RefusalShare -history-repository REPOSITORY`):
+
+| Later commits | Refused | Only because text was removed | Files that conflict |
+| --- | --- | --- | --- |
+| 1 | 7.7% | 0.7% | 6.7% |
+| 10 | 28% | 0.9% | 12% |
+| 100 | 71% | 6.4% | 39% |
+
+The third column is the cost of the one rule that is stricter than git's. Git takes "both sides removed these lines" as agreement. But the other agent may have moved them: the revert of a move from `a` to `b`,
+after another move from `b` to `c`, would then report success with the text in both `a` and `c`. An insertion that both sides made is still agreement. Git also follows renames by similarity, and this does not.
+
+Consecutive edits of a file by the reverted agent are one merge. That is faster, and needs no content at all if nobody else wrote the file, so it also undoes a version that does not decode.
+
+## Repeating a revert
+
+The strict rule makes a second run conflict with the first, and a revert of several changes must be resumable.
+
+| Option | Verdict |
+| --- | --- |
+| Accept a file that already equals the result | Cannot tell a finished revert from another agent's move. With interleaved edits of one line, the newest step conflicts before the result is known. |
+| Undo the earlier revert too, then everything | Needs no new concept, but one edit of a restored file between the kill and the rerun is a conflict. |
+| Merge again, and consult a record only on a conflict | Not exactly once. Reverting `axxb` → `axb` twice, with `y` inserted after `a` in between, gives `ayxxxb`. |
+| **A trailer in each of the revert's changes** | Kept. It is atomic with the change, and names the edits that are undone in that change's files. |
+
+Only the saving agent's trailers are read: one history query, and the reverted agent cannot hide its edits behind a forged one. Another saver's repetition is a conflict, unless it only inserts lines.
+A first draft ignored a trailer for each file that was again as the change left it. That would restore some files of a move and skip the others, so the test is now on all files together.
+
+## Conflicts
+
+`--force` could restore whole files, as before, or only the conflicting hunks. It does the latter, because dropping a distant edit was half of the original complaint.
+
+Markers from several steps would nest. `--no-commit` therefore runs the steps twice, once with each side winning, and marks the differences between the two results.
+
+After a lost save, only the files with a new version are merged, once each, with the planned result as one side. A writer that pipelines a save of one file every millisecond
+beat all 100 attempts in 3 of 6 runs; the file is then a conflict. Before its first save, a revert waits for the outcome of its agent's last change, because that of a killed run may still be in flight.
+
+## The merge against git 2.39
+
+`go test ./internal/model/linediff -v -run Git -merge-seeds 10000 -merge-repository REPOSITORY` compares with `git merge-file`.
+
+| Inputs | Agree | Only cutlog conflicts | Only git conflicts | Clean, with different results |
+| --- | --- | --- | --- | --- |
+| 10,000 random, distinct lines | 10,000 | 0 | 0 | 0 |
+| 10,000 random, half of the lines one of three: before | 9,829 | 113 | 53 | 5 |
+| the same, after aligning changes | 9,961 | 19 | 19 | 1 |
+| 9,208 reverts of one file in this project's history, before and after | 9,207 | 0 | 1 | 0 |
+
+The diff slid every run of changed lines as far down as it could. Replacing the first of several equal lines thus became an insertion and a separate deletion, which the merge took for the other side's deletion.
+Git stops a run where it faces a change of the other text, and so does this diff now. In the remaining case, two shortest diffs exist, and an insertion that both sides made is applied twice. Git did that to one of the earlier five.
+
+The model (`TestRevertModel`) has edits, renames, moves in one or two changes, repeated lines, concurrent saves and kills. In 300 seeds, 102 reverts were refused; `git revert` without renames refused 98 of those and no other.
+
+## Speed
+
+`go test ./test/reverts -run '^$' -bench RevertOfAnAgent -benchtime 1x` times the command on 10,000 changes. The cluster and the command shared 3 cores of a busy machine, so these are indicative.
+
+| History | Seconds |
+| --- | --- |
+| 10,000 files | 1.0 |
+| the same, each also edited by another agent, among a million other changes | 4.4 |
+| one file of 2,000 lines | 0.13 |
+| the same, with another agent's edit after each change: 10,000 merges in sequence | 5.8 |
+
+The last case grows with the file's size, because each step reads two versions and compares the whole file.
