@@ -104,3 +104,21 @@ func TestVersion2CheckoutKeepsItsEditsConflictsAndWithheldFiles(t *testing.T) {
 	expected["web/.env"] = secret
 	require.Equal(t, expected, gittest.ReadTree(t, directory))
 }
+
+// Commit ce48c43 made the checkout. It withholds .env, keys and the deleted gone.key, took similar for an edited copy of .env,
+// and is at a position before late, whose deletion is unsaved.
+func TestVersion3CheckoutKeepsItsWithheldFilesAndItsDeferredDeletion(t *testing.T) {
+	t.Parallel()
+	directory := extractCheckout(t, "testdata/checkout-v3.zip")
+	runShell(t, directory, "echo GONE=example >returned; mkdir web; echo other >web/.env; mv keys/key extracted")
+	for range 2 {
+		changes := testcluster.Invoke(t, testcluster.Invocation{Arguments: []string{"changes"}, Directory: directory})
+		require.Equal(t, "added    added\n", changes.Stdout, changes.Stderr)
+		for _, expected := range []string{
+			".env: it was ignored", "keys: it was ignored", "late: its unsaved deletion",
+			"similar: it has the name", "returned: it has the name", "web/.env: it has the name", "extracted: it has the name",
+		} {
+			require.Contains(t, changes.Stderr, "skipped "+expected)
+		}
+	}
+}
