@@ -51,3 +51,24 @@ So the merged file is created first and the old one deleted afterwards, with the
 
 A new file is not moved with its directory, because git's rule for that is a majority vote. It is a conflict. A bisection to a position before the directory existed looks the same,
 so the conflict is recorded without a report, and ends if the directory returns. Without that record, a directory that was moved during the bisection went unnoticed.
+
+## Cost
+
+The rules removed 1,579 lines of the package and added 1,426, apart from tests. I expected a far larger net loss. But following renames, the conflicts of new files and the preflight are new behaviour,
+with about 500 lines, and the deferred deletions and the records of withheld files had to stay for existing checkouts.
+
+One run of each build, on 30,000 files and four cores of a shared machine, so the figures are only indicative:
+
+| Sync | ce48c43 | With the preflight |
+| --- | --- | --- |
+| no change | 31, 30, 30 ms | 28, 28, 30 ms |
+| 100 files forwards | 127, 104, 176 ms | 92, 90, 87 ms |
+| 100 files backwards | 177, 135, 129 ms | 81, 91, 87 ms |
+| 15,000 deletions, backwards | 1,985, 2,055 ms | 1,856, 2,068 ms |
+| 15,000 new files | 1,296, 1,304 ms | 1,925, 1,761 ms |
+| a rename of 3,000 files, with 30 edits | 708 ms, and conflicts | 721 ms |
+| the same, with 3,000 edits | | 1,816 ms |
+
+My first search for new files walked every emptied directory. One path of 2,000 components then took over 150 s. It now walks only the outermost ones.
+
+The model test was checked with six mutants: no consent for an omission, none for an ignore rule, no refusal of an earlier position, a dropped deletion, a dropped carried edit, and no withholding. Its four default seeds catch each.

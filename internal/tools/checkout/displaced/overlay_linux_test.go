@@ -12,14 +12,20 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/mounttest"
 )
 
+// stopSweepAfterTheProbe returns a writable mapping of the displaced file.
+func stopSweepAfterTheProbe(t *testing.T) (*fixture, []byte) {
+	f := newFixture(t)
+	t.Cleanup(f.referenceProbe.Close)
+	mapping := f.displaceAndMapFile()
+	require.NoError(t, f.root.WriteFile(unreportedDirectory, nil, 0o666)) // stops the sweep at its next step
+	require.Error(t, f.sweepWithoutProcesses())
+	return f, mapping
+}
+
 func TestKillAfterTheReferenceProbeLosesNoInvisibleWrite(t *testing.T) {
 	t.Setenv("GOTMPDIR", mounttest.MountOverlay(t, t.TempDir())) // the parent of the subtest's TempDir
 	t.Run("overlayfs", func(t *testing.T) {
-		f := newFixture(t)
-		defer f.referenceProbe.Close()
-		mapping := f.displaceAndMapFile()
-		require.NoError(t, f.root.WriteFile(unreportedDirectory, nil, 0o666)) // stops the sweep at its next step
-		require.Error(t, f.sweepWithoutProcesses())
+		f, mapping := stopSweepAfterTheProbe(t)
 		require.NoError(t, errors.Join(f.root.Remove(unreportedDirectory), f.sweepWithoutProcesses()))
 		copy(mapping, "own")
 		require.NoError(t, errors.Join(syscall.Munmap(mapping), f.SweepAll()))
@@ -31,11 +37,7 @@ func TestKillAfterTheReferenceProbeLosesNoInvisibleWrite(t *testing.T) {
 func TestKillAfterTheReferenceProbeLosesNoWriteAfterTheRetention(t *testing.T) {
 	t.Setenv("GOTMPDIR", mounttest.MountOverlay(t, t.TempDir())) // the parent of the subtest's TempDir
 	t.Run("overlayfs", func(t *testing.T) {
-		f := newFixture(t)
-		defer f.referenceProbe.Close()
-		mapping := f.displaceAndMapFile()
-		require.NoError(t, f.root.WriteFile(unreportedDirectory, nil, 0o666)) // stops the sweep at its next step
-		require.Error(t, f.sweepWithoutProcesses())
+		f, mapping := stopSweepAfterTheProbe(t)
 		retainedPaths, err := fs.Glob(f.root.FS(), retainedDirectory+"/*/*")
 		require.NoError(t, errors.Join(err, f.root.Remove(unreportedDirectory)))
 		require.Len(t, retainedPaths, 1)
