@@ -20,7 +20,7 @@ The third option catches all 6 cases, both of `SavePublishesHalfOfAnEditedMove`,
 - `save .` must not count as naming a deletion, and neither must `save old new` after a move. A save of absent paths alone does.
 
 **The cost** is false refusals: while a withheld file or a nested repository exists, every deletion needs the flag, until that path is ignored.
-In the model test, where a fifth of the files match a rule that another agent toggles and nobody cleans up, 133 of 421 saves were refused (24 seeds). A checkout without such paths has none.
+In the model test, where a fifth of the files match a rule that another agent toggles and nobody cleans up, 664 of 2,220 saves were refused (120 seeds). A checkout without such paths has none.
 
 ## Withheld files
 
@@ -36,7 +36,7 @@ The samples go, and with them the search of all tracked files for published line
 | --- | --- |
 | Copy the file to `.cutlog/preserved`, and continue | The former design. The sync back lacked the edit, and a rename could lose its target. |
 | Remember the edit, and reapply it | Not built. It needs a second base for each file, and a rule for edits that are made meanwhile. |
-| Refuse before any write | Chosen. In the model, 37 of 395 such syncs were refused. |
+| Refuse before any write | Chosen. In the model, 207 of 2,167 such syncs were refused. |
 
 Refusing unsaved deletions too would have removed their deferral. But checkouts of format 3 hold deferred deletions, so the code that applies them has to stay, and a bisection works with it.
 Its one bug was a kill between a write and the commit of its batch. The deferral is now committed before any write.

@@ -72,19 +72,25 @@ func (c *editedCheckout) listFiles(t *testing.T, pattern string) []string {
 	return paths
 }
 
-// saveSyncedVersions publishes three trees. The third lacks every tenth file.
-func (r *run) saveSyncedVersions() {
-	opened := r.openAgent(r.recordHTTP(r.gateways[0]), "store")
-	for position := uint64(1); position <= 3; position++ {
+// openTreePublisher returns a function that publishes one of three trees at the next position, which it returns.
+// The third lacks every tenth file.
+func (r *run) openTreePublisher() func(treeNumber int) int {
+	opened, position := r.openAgent(r.recordHTTP(r.gateways[0]), "store"), uint64(0)
+	var versions [syncedFileCount]uint64
+	return func(treeNumber int) int {
+		position++
 		proposed := r.recorder.newProposal("store")
 		for index := range syncedFileCount {
-			added := operation{Kind: "put", BaseVersion: position - 1}
-			if position == 3 && index%10 == 0 {
-				added.Kind = "delete"
+			added := operation{Kind: "put", BaseVersion: versions[index]}
+			if versions[index] = position; treeNumber == 3 && index%10 == 0 {
+				if added.Kind, versions[index] = "delete", 0; added.BaseVersion == 0 {
+					continue
+				}
 			}
-			proposed.addOperation(added, fmt.Sprint(index), fmt.Appendf(nil, "version %d\na\nb\nc\nd\n", position))
+			proposed.addOperation(added, fmt.Sprint(index), fmt.Appendf(nil, "version %d\na\nb\nc\nd\n", treeNumber))
 		}
 		require.Equal(r.t, "applied", retryUnknown(r, func() (receipt, error) { return opened.save(position, proposed, "outcome") }).Status)
+		return int(position)
 	}
 }
 
@@ -98,7 +104,9 @@ func (r *run) runSync(directory string, position int, killDelay time.Duration) (
 	require.NoError(r.t, command.Start())
 	defer time.AfterFunc(killDelay, func() { _ = command.Process.Kill() }).Stop()
 	_ = command.Wait() // the exit code is checked
-	require.Contains(r.t, []int{-1, 0, 3}, command.ProcessState.ExitCode(), output.String())
+	if !strings.Contains(output.String(), "would not survive a sync to the earlier position") {
+		require.Contains(r.t, []int{-1, 0, 3}, command.ProcessState.ExitCode(), output.String())
+	}
 	return command.ProcessState.ExitCode(), output.String()
 }
 
@@ -107,7 +115,8 @@ func TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles(t *testing.T) {
 		t.Skip("needs -large")
 	}
 	r := startRun(t)
-	r.saveSyncedVersions()
+	publishTree := r.openTreePublisher()
+	publishTree(1)
 	checkout := &editedCheckout{directory: filepath.Join(t.TempDir(), "checkout"), linkDirectory: t.TempDir()}
 	r.cluster.Run("checkout", checkout.directory)
 	for index := range 10 {
@@ -120,18 +129,20 @@ func TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles(t *testing.T) {
 	var warnings strings.Builder
 	g, exitCounts, syncTime, maxDisplacedCount := r.newGenerator(), map[int]int{}, time.Second, 0
 	for start := time.Now(); time.Since(start) < syncDuration; {
+		// Most syncs go forwards, because the edits soon make those to an earlier position refuse.
+		position := publishTree(1+g.IntN(3)) - selectElement(g, 0, 0, 0, 1)*g.IntN(3)
 		killDelay, syncStart := selectElement(g, testcluster.Timeout, time.Duration(g.Int64N(int64(syncTime)))), time.Now()
-		exitCode, stderr := r.runSync(checkout.directory, 1+g.IntN(3), killDelay)
-		if exitCounts[exitCode]++; exitCode != -1 {
+		exitCode, stderr := r.runSync(checkout.directory, max(position, 1), killDelay)
+		if exitCounts[exitCode]++; exitCode != -1 && exitCode != 1 {
 			syncTime = time.Since(syncStart)
 		}
 		warnings.WriteString(stderr)
 		maxDisplacedCount = max(maxDisplacedCount, len(checkout.listFiles(t, ".cutlog/displaced/*/*")))
 	}
 	r.stopWorkers()
-	drainingSyncCount := 0
+	drainingSyncCount, lastPosition := 0, publishTree(1)
 	testcluster.WaitUntil(t, func() error {
-		_, stderr := r.runSync(checkout.directory, 1, testcluster.Timeout)
+		_, stderr := r.runSync(checkout.directory, lastPosition, testcluster.Timeout)
 		warnings.WriteString(stderr)
 		if drainingSyncCount++; len(checkout.listFiles(t, ".cutlog/displaced/*/*")) > 0 {
 			return errors.New(".cutlog/displaced is not empty")
