@@ -87,7 +87,8 @@ func newImportCommand() *cobra.Command {
 		})
 		bar.endLine()
 		if conflicts, isConflict := errors.AsType[*gitimport.ConflictError](err); isConflict {
-			if err = fmt.Errorf("%w: %w", errConflict, err); *flags.asJSON {
+			err = fmt.Errorf("%w: %w", errConflict, err)
+			if *flags.asJSON {
 				err = errors.Join(err, printJSON(command, conflicts))
 			}
 		}

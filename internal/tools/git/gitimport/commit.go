@@ -163,7 +163,8 @@ func (c *commitImport) mergeAgain(ctx context.Context, plan *storemerge.Plan, fi
 	if err != nil {
 		return nil, err
 	}
-	if c.merger.Winner = c.options.Winner; c.options.Force {
+	c.merger.Winner = c.options.Winner
+	if c.options.Force {
 		c.merger.Winner = protocol.SourceWins
 	}
 	// The tree is complete no earlier than here, even if nothing remains to save.
@@ -234,7 +235,8 @@ func (c *commitImport) recordCommit(ctx context.Context) error {
 		record.State = protocol.ImportExact
 	}
 	newest := c.lineage.Newest
-	if newest.Ordinal = 0; record == newest && c.lineage.FindUnfinishedCommit() == "" {
+	newest.Ordinal = 0
+	if record == newest && c.lineage.FindUnfinishedCommit() == "" {
 		return nil
 	}
 	if c.lineage.LegacyEnd == lineage.UnboundedPosition {

@@ -195,7 +195,8 @@ func (p *directoryPlan) planOverwrite(ctx context.Context, write overwrite) erro
 	if isWork {
 		p.result.RemovedEdits = append(p.result.RemovedEdits, RemovedEdit{write.current.Path, write.lastEdit})
 	}
-	if p.changedPaths[write.current.Path] = true; write.target.Mode == 0 {
+	p.changedPaths[write.current.Path] = true
+	if write.target.Mode == 0 {
 		p.deletions = append(p.deletions, gitrepo.File{Path: write.current.Path})
 	}
 	pathset.AddAncestors(p.changedDirectories, write.current.Path)

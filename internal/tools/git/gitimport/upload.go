@@ -100,7 +100,8 @@ func (w *changeWriter) saveStreams(ctx context.Context, pass *upload, deletions,
 // saveFiles saves files as one change if they fit.
 func (w *changeWriter) saveFiles(ctx context.Context, pass *upload, files []gitrepo.File) error {
 	batch, fits := buildAtomicBatch(files)
-	if pass.isAtomic = fits; !fits {
+	pass.isAtomic = fits
+	if !fits {
 		return w.saveStreams(ctx, pass, yieldFiles(files, isDeletion), yieldFiles(files, isPut))
 	}
 	reader, err := pass.source.OpenContentReader(ctx)
@@ -133,7 +134,8 @@ func (w *changeWriter) buildChange(ctx context.Context, pass *upload, reader git
 		if isPut(file) {
 			operation = client.Put(file.Path, contents[index], base).WithMode(file.Mode)
 		}
-		if built.Files, built.files = append(built.Files, operation), append(built.files, file); pass.mergedPaths[file.Path] {
+		built.Files, built.files = append(built.Files, operation), append(built.files, file)
+		if pass.mergedPaths[file.Path] {
 			built.Message = lineage.MergeMessagePrefix + w.result.Commit
 		}
 	}
@@ -186,7 +188,8 @@ func (w *changeWriter) saveBatch(
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if pass.digest = pass.digest.Add(built.digest); receipt.Status != client.StatusApplied {
+	pass.digest = pass.digest.Add(built.digest)
+	if receipt.Status != client.StatusApplied {
 		pass.lostFiles, pass.lastConflict = append(pass.lostFiles, built.files...), receipt.Conflicts[0]
 		return nil
 	}

@@ -24,7 +24,8 @@ func (r *Repository) StreamDifferences(ctx context.Context, input string, argume
 			if err == nil {
 				sides, err = parseDifference(attributes, field)
 			}
-			if attributes = ""; !yield(sides, err) || err != nil {
+			attributes = ""
+			if !yield(sides, err) || err != nil {
 				return
 			}
 		}

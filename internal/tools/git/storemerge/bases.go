@@ -68,7 +68,8 @@ func (m *Merger) FindBases(ctx context.Context, tags []client.Tag, imports linea
 			bases.HasOtherRepository = bases.HasOtherRepository && !lineage.IsExactImport(record)
 			continue
 		}
-		if bases.HasOtherRepository = true; lineage.IsExactImport(record) { // no file of an earlier import remained
+		bases.HasOtherRepository = true
+		if lineage.IsExactImport(record) { // no file of an earlier import remained
 			bases.ancestors, otherRecords = nil, nil
 		}
 		otherRecords = append(otherRecords, record)
@@ -245,7 +246,8 @@ func (b *Bases) selectExports(ctx context.Context, exports []lineage.Export, min
 		if isOwn, err := export.BelongsTo(ctx, b.merger.store, b.snapshot); err != nil {
 			return nil, err
 		} else if isOwn {
-			if selected = append(selected, export); export.Position <= minPosition {
+			selected = append(selected, export)
+			if export.Position <= minPosition {
 				olderPositions[export.Position] = true
 			}
 		}

@@ -105,7 +105,8 @@ func (w *Workspace) ListChanges(ctx context.Context, oldTree, newTree string) (f
 	}
 	sizes, err := w.GetSizes(ctx, listBlobIDs(files))
 	for index, file := range files {
-		if files[index].Size = sizes[file.ObjectID]; file.Mode == client.ModeSubmodule {
+		files[index].Size = sizes[file.ObjectID]
+		if file.Mode == client.ModeSubmodule {
 			files[index].Size = uint64(len(file.ObjectID))
 		}
 	}
