@@ -296,3 +296,15 @@ func TestImportKeepsARevertAmongRepeatedLines(t *testing.T) {
 	f.requireRefusal(1, "import . --replace", "a: saved at position 3")
 	f.requireTreeAfterImport("", tree{"a": "on\noff\n1\n2\noff\n3\n4\n}\n}\n}\n}\n"})
 }
+
+// The merge of the branch has no net change, so git keeps what the squash brought.
+func TestImportKeepsARevertOfABranchThatWasSquashedAndThenMerged(t *testing.T) {
+	f, expected := startUndoFixture(t, func(f *gitFixture, branch string) {
+		f.runGit("merge", "--squash", branch)
+		f.runGit("commit", "-m", "Squash")
+	})
+	f.runCommand(0, "export . --branch first")
+	f.mergeBranch("first")
+	f.requireConflicts("created", "deleted", "edited", "script", "shared")
+	f.requireTreeAfterImport("--on-conflict store", expected)
+}

@@ -294,9 +294,14 @@ func (m *mergeModel) takeExport() {
 		commands = commands[:1]
 	}
 	branch := m.branches[max(len(m.branches)-1-m.random.IntN(3), 0)]
+	m.takeChanges(fmt.Sprintf(commands[m.random.IntN(len(commands))], branch))
+}
+
+// takeChanges reports whether commandLine has brought an export into main.
+func (m *mergeModel) takeChanges(commandLine string) bool {
 	before := m.readUpstream()
-	if !m.tryGit(fmt.Sprintf(commands[m.random.IntN(len(commands))], branch)) {
-		return
+	if !m.tryGit(commandLine) {
+		return false
 	}
 	m.takenCommits = append(m.takenCommits, m.runGit("rev-parse", "main"))
 	// To take a change again, after it was undone in main, is upstream's own decision.
@@ -306,6 +311,7 @@ func (m *mergeModel) takeExport() {
 		}
 		m.isTaken[changed] = true
 	}
+	return true
 }
 
 // runDisturbedImport runs an import during which an agent saves, or which ends at an arbitrary step, or right after its change.
@@ -408,7 +414,7 @@ func (m *mergeModel) selectConflictingFiles(output string) tree {
 func (m *mergeModel) resolveInGit(branch string) bool {
 	m.branches, m.bases = append(m.branches, branch), append(m.bases, m.runGit("rev-parse", branch))
 	output, _ := m.runShell("git merge-tree --write-tree --name-only --no-messages main " + branch)
-	if !m.tryGit("git merge --no-ff --no-edit -X ours " + branch) {
+	if !m.takeChanges("git merge --no-ff --no-edit -X ours " + branch) {
 		return false
 	}
 	conflicting, resolved := tree{}, tree{}

@@ -15,10 +15,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/treemerge"
 )
 
-// maxOlderExports bounds the recorded exports from before the last import that a merge considers, and separately
-// those that only trailers name. Each costs a read of the changed paths, and possibly a merge for each import since.
-const maxOlderExports = 32
-
 // The reasons for which FindBases refuses a source.
 var (
 	ErrShallowClone = errors.New("the clone is shallow, and lacks commits since the last import")
@@ -45,6 +41,8 @@ type Bases struct {
 	ancestors []ancestor
 	// exports are the positions whose trees may have reached upstream without their commits, oldest first.
 	exports []uint64
+	// isEnclosed marks those of exports that upstream has merged, but only as a part of a later export.
+	isEnclosed map[uint64]bool
 	// trees caches getTree by the number of ancestors.
 	trees map[int]string
 }
@@ -181,78 +179,6 @@ func (b *Bases) ListRoots(ctx context.Context) ([]string, error) {
 		roots = append(roots, commit.ID)
 	}
 	return roots, err
-}
-
-// loadExports adds the merged exports to b.ancestors, and the others to b.exports.
-func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
-	source := b.merger.source
-	recorded, recordedErr := lineage.ListRecordedExports(ctx, tags, source.Repository)
-	merged, parents, mergedErr := lineage.ListCommittedExports(ctx, source.Repository, []string{source.ID}, listCommitIDs(b.ancestors))
-	unmerged, _, unmergedErr := lineage.ListCommittedExports(ctx, source.Repository, nil, []string{source.ID}, "--all")
-	if err := cmp.Or(recordedErr, mergedErr, unmergedErr); err != nil {
-		return err
-	}
-	// Upstream may also have taken the files of an imported directory, or of another repository.
-	for _, record := range protocol.ParseImportRecords(tags) {
-		isAncestor := slices.ContainsFunc(b.ancestors, func(listed ancestor) bool { return listed.commit == record.Commit })
-		isOtherRepository := b.HasOtherRepository && lineage.IsCommitImport(record) && !isAncestor
-		if isOtherRepository || record.Directory != "" && record.State == protocol.ImportExact {
-			unmerged = append(unmerged, lineage.Export{Position: record.Position})
-		}
-	}
-	unmerged = append(unmerged, slices.DeleteFunc(slices.Clone(merged), func(export lineage.Export) bool { return !export.IsRewritten })...)
-	merged = slices.DeleteFunc(merged, func(export lineage.Export) bool { return export.IsRewritten || parents[export.Commit] })
-	var lastImportPosition uint64
-	if len(b.ancestors) > 0 {
-		lastImportPosition = b.ancestors[len(b.ancestors)-1].position
-	}
-	recorded, recordedErr = b.selectExports(ctx, recorded, lastImportPosition)
-	merged, mergedErr = b.selectExports(ctx, merged, 0)
-	unmerged, unmergedErr = b.selectExports(ctx, unmerged, lineage.UnboundedPosition)
-	var commits []string
-	for _, export := range recorded {
-		commits = append(commits, export.Commit)
-	}
-	isAncestor, err := b.merger.findAncestors(ctx, commits)
-	for _, export := range merged {
-		isAncestor[export.Commit] = true
-	}
-	for _, export := range slices.Concat(recorded, merged) {
-		if isAncestor[export.Commit] {
-			b.ancestors = append(b.ancestors, ancestor{commit: export.Commit, position: export.Position})
-		} else {
-			unmerged = append(unmerged, export)
-		}
-	}
-	slices.SortStableFunc(b.ancestors, func(left, right ancestor) int { return cmp.Compare(left.position, right.position) })
-	for _, export := range unmerged {
-		b.exports = append(b.exports, export.Position)
-	}
-	slices.Sort(b.exports)
-	b.exports = slices.Compact(b.exports)
-	return cmp.Or(recordedErr, mergedErr, unmergedErr, err)
-}
-
-// selectExports returns those of exports that the snapshot descends from: all after minPosition, and maxOlderExports more positions.
-// The snapshot does not descend from an export whose changes an import with --replace may have removed.
-func (b *Bases) selectExports(ctx context.Context, exports []lineage.Export, minPosition uint64) (selected []lineage.Export, _ error) {
-	replacePosition, _ := b.lineage.FindReplacePosition()
-	slices.SortFunc(exports, func(left, right lineage.Export) int { return cmp.Compare(right.Position, left.Position) })
-	olderPositions := map[uint64]bool{}
-	for _, export := range exports {
-		if export.Position <= replacePosition || len(olderPositions) == maxOlderExports {
-			break
-		}
-		if isOwn, err := export.BelongsTo(ctx, b.merger.store, b.snapshot); err != nil {
-			return nil, err
-		} else if isOwn {
-			selected = append(selected, export)
-			if export.Position <= minPosition {
-				olderPositions[export.Position] = true
-			}
-		}
-	}
-	return selected, nil
 }
 
 // findCommonPosition returns a position whose tree the merge base descends from, as far as the records show one.

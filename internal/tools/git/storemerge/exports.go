@@ -24,6 +24,9 @@ const maxCandidateCommits = 4
 type exportedTree struct {
 	position uint64
 	tree     string
+	// isEnclosed is Bases.isEnclosed. Upstream may have restored such a change on purpose, so it is never a merge base,
+	// and only its own lines are a conflict.
+	isEnclosed bool
 }
 
 // upstreamHistory is the source's first parents that descend from the merge base, oldest first.
@@ -102,10 +105,12 @@ func (m *Merger) applyExports(
 			continue
 		}
 		tree = cmp.Or(tree, initialBase)
-		if base, err = m.advanceBase(ctx, base, tree, upstream); err != nil {
-			return "", nil, err
+		if !bases.isEnclosed[position] {
+			if base, err = m.advanceBase(ctx, base, tree, upstream); err != nil {
+				return "", nil, err
+			}
 		}
-		exports, advancedBases = append(exports, exportedTree{position, tree}), append(advancedBases, base)
+		exports, advancedBases = append(exports, exportedTree{position, tree, bases.isEnclosed[position]}), append(advancedBases, base)
 	}
 	for index, export := range exports {
 		// A later export that upstream has had settles the hunks that it changed.
@@ -114,7 +119,7 @@ func (m *Merger) applyExports(
 			return "", nil, err
 		}
 		if merged.Tree != base {
-			remaining = append(remaining, exportedTree{export.position, merged.Tree})
+			remaining = append(remaining, exportedTree{export.position, merged.Tree, export.isEnclosed})
 		}
 	}
 	return base, remaining, nil
@@ -276,6 +281,9 @@ func (m *Merger) checkExport(
 ) (string, error) {
 	merge := treemerge.Merge{Base: export.tree, Ours: result, Theirs: storeTree, Winner: treemerge.Theirs}
 	restored, effects, err := m.listMergeEffects(ctx, merge)
+	if err == nil && export.isEnclosed {
+		restored, err = m.dropConflictingChanges(ctx, result, restored, effects)
+	}
 	reason := fmt.Sprintf("the source changes what agents changed or reverted after the export of position %d", export.position)
 	for path, effect := range effects {
 		conflict := cmp.Or(conflicts[path], Conflict{Path: path, Reason: reason, ExportPosition: export.position, IsUpstreamsText: true})
@@ -286,4 +294,19 @@ func (m *Merger) checkExport(
 		return restored, err
 	}
 	return result, err
+}
+
+// dropConflictingChanges removes the conflicts from effects, and returns merged with the files of original at their paths.
+func (m *Merger) dropConflictingChanges(ctx context.Context, original, merged string, effects map[string]mergeEffect) (string, error) {
+	var files []gitrepo.File
+	for sides, err := range m.StreamDifferences(ctx, "", original, merged, "--") {
+		if err != nil {
+			return "", err
+		}
+		if effects[sides[0].Path] == conflictingChange {
+			files = append(files, sides[0])
+		}
+	}
+	maps.DeleteFunc(effects, func(_ string, effect mergeEffect) bool { return effect == conflictingChange })
+	return m.EditTree(ctx, merged, files)
 }

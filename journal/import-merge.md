@@ -1,0 +1,70 @@
+# Import is a three-way merge
+
+## The problem
+
+The import compared the source with the store, and decided from the history which stored files it might overwrite. Each gap got another heuristic: dropped reverts, canceled edits, foreign deletions, reuse records, rollback.
+Nine known issues remained, and eight of them undid a revert or kept a deleted file without a warning. On a real repository, upstream's commits could not be imported while agents ran, in 3 of 3 tries: any file that differed needed `--replace`, which needed an export of a store that kept changing.
+
+## What git sees
+
+| Option | Result |
+| --- | --- |
+| Write all of the store's changes as a commit. | Not built. At 5,000 saves a second, agents change most of the tree within minutes, so the cost would follow the agents and not upstream. An export of 190,000 changed files took 67 s under that load. |
+| Trees of only the changed paths | Not built: in an earlier experiment they gave false conflicts, because a directory that looks empty looks renamed. |
+| **The merge base, with the stored state laid over the paths that can matter** | Chosen. Those are the paths that upstream changed, what collides with its new files, and what is in a directory that it removed. Only if the store lacks one of them are the agents' creations listed, as targets of a rename. |
+
+The merges run in a temporary repository with alternates, so no driver of the user's runs and no object is left behind. git 2.39 has neither `--merge-base` nor `-X`, so three synthetic commits carry each merge, and `git merge-file` picks a side by hunks.
+
+## The merge base
+
+The base is computed explicitly, from the imports and the merged exports. Where two of them conflict, the newer one wins. With git's own virtual base, the conflict markers would make a conflict that the user had just resolved in git come back in the import.
+
+A squash needs more. The model (`TestImportMergesAsUpstreamAndAgentsWrote`) ran these variants on seeds 0 to 23. A failed seed stops, so the variants ran different numbers of imports.
+
+| Rules | Failed seeds | Imports refused |
+| --- | --- | --- |
+| Merged exports as bases, and nothing else | 7 | 22 of 101 |
+| Only the check that `merge(export, store, result)` equals the result | 2, of which one lost a change of upstream | 30 of 133 |
+| The check, and exported versions that upstream has had as bases, without exports from before the last import | 5 | 23 of 111 |
+| Both, with the older exports | 2 | 26 of 133 |
+| The same, with enclosed exports (below), on seeds 0 to 39 | 0 | 44 of 232 |
+
+Of the two failures in the fourth row, one was the model's: it did not count a change that upstream applied for a second time as upstream's own. It may be among the failures of the rows above it too.
+The model has nine files, and a third of its edits is next to the previous one, so most of its refusals are conflicts that git reports as well. Where exports are only merged, it requires the tree that `git merge` gives.
+
+- **The check alone is not enough.** After a squash, upstream's revert of it is no net change, so the store kept what upstream had removed. And each later edit of a squashed line, by either side, conflicted.
+  So if a commit of upstream has an export's changes to a file, that version becomes the file's base. This is a test of content, not a guess from a message: merging the export into that commit must change nothing. Trailers only help to find old exports.
+  The price: if upstream writes exactly an export's change by itself, after agents have reverted it, the revert wins, as it would after a merge.
+- **A deletion never counts by equality alone,** because it may be half of a rename. It counts only if the merge changes none of upstream's new paths.
+- **An older export is moved across each later import,** and the import's version wins each conflict. What is left is exactly the hunks that no import has settled, without any record of settlement.
+  Moving it to the newest import in one step would be cheaper, but a change that upstream squashed, reverted and applied again would look like a late squash, and be lost. The cost grows with the exports that are considered, hence the limit of 32.
+- **Enclosed exports.** The first version skipped every export that the source descends from. The model found the gap: squash an export, revert it, export to the same branch, and merge that branch. The net change is empty, so git keeps the squashed lines.
+  An export that was merged only as the parent of another is now checked too. It never becomes a base, because upstream may have reverted the revert on purpose.
+
+## Choosing a side
+
+The first version let git move new files with a renamed directory whenever a side was chosen. If the same file was also renamed on both sides, git then named only the moved path, and `--on-conflict store` deleted the store's file. The model found it.
+Git now always reports the move as a conflict, so both paths are known.
+
+## Saving
+
+A merge of up to 4,096 files is one change. If it loses, only its files are merged again, with the previous result as the other side. A larger or interrupted import is planned again from the position of its start record, without the paths that it has written.
+That made the rollback unnecessary. The start record names the chosen side, since a rerun otherwise met the conflicts that the first run had resolved.
+
+## Numbers
+
+`scripts/bench-import-merge.sh`, on 4 cores of a shared machine that ran the cluster, the load and the import. These are single runs, and indicative.
+
+| Step | 2,000,000 files, 5,000 saves/s | 200,000 files, 2,000 saves/s |
+| --- | --- | --- |
+| Import of 100 changed files | 0.34, 0.37, 0.58 s; 69 MB | 0.22, 0.23, 0.26 s |
+| The same, and a deletion of a file that agents deleted too, which lists their changes | 3.5 s, after 190,000 saves | 0.41 s, after 30,000 |
+| Import of a squash of all those saves | stopped after 20 s, for lack of disk space | 4.0 s |
+
+A file that agents save 10 times a second was imported in 0.3 s, and at 50 a second in 1.8 s. At 200 a second the import had not won after 15 s: each attempt starts about a dozen git processes.
+Merging that one file in memory would shorten the window, and is not built.
+
+## Size
+
+The guess was that the package would lose over 1,000 lines. It grew from 5,800 to about 7,300, in eight packages. The heuristics that went had about 1,500 lines, but the merge needs 1,800,
+and directories and `--replace` still need the history of each path to protect the agents' work.
