@@ -1,6 +1,6 @@
 # Removed log servers acknowledge behind a partition
 
-**Found by** an independent tester (a model) of the operator's procedures. It is open.
+**Found by** an independent tester (a model) of the operator's procedures. It is a limit: `--accept-data-loss` now needs `--assume-stopped` with the server's name.
 
 **Symptom.** A gateway and two members of a shard were cut off, and both members were removed with `--force --accept-data-loss`. They acknowledged a later save, which was lost.
 
@@ -23,4 +23,4 @@ which is the case that the forced removal exists for. So it must close the segme
 
 **What holds.** The removal needs `--accept-data-loss`. A writer or replica that learns of it completes no further quorum, and the save [gets no other change's outcome](bug-lost-save-got-another-receipt.md).
 
-**Tests.** `TestKnownIssueRemovedLogServersAcknowledgeBehindAPartition`; the simulator's fault `removeRunningReplicas`, with two mutants.
+**Tests.** `TestSaveOnRemovedLogServersThatStillRunGetsNoPosition`, `TestAcceptingDataLossNeedsTheServerNamedAsStopped`; the simulator's fault `removeRunningReplicas`, with two mutants.

@@ -1,5 +1,7 @@
 # `token revoke` took a running node for a stopped one
 
+The inference that this entry refines was later [deleted](revocation-confirmations.md), with the cases that it left open.
+
 **Found by** an independent tester (a model) of the operator's procedures.
 
 **Symptom.** The command exited 0, and a host that was cut off from the others still served the token: if a firewall rejected the operator's packets to it, or after the error's own advice to remove its nodes.

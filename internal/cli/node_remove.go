@@ -33,6 +33,8 @@ func newNodeRemoveCommand() *cobra.Command {
 	flags := addClientFlags(command)
 	isForced := command.Flags().Bool("force", false, "remove a log server that is down without a drain, if the others hold its records")
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "with --force, even if it may hold the only copy of acknowledged saves")
+	assumedNames := command.Flags().StringSlice(assumeStoppedFlag, nil,
+		"with --force, `nodes` that you know to be stopped for good; --accept-data-loss needs NAME among them")
 	skipsWait := command.Flags().Bool("no-wait", false, "return as soon as the node is draining")
 	timeout := command.Flags().Duration("progress-timeout", defaultDrainTimeout, "fail if the removal makes no progress for this `duration`")
 	command.MarkFlagsMutuallyExclusive("no-wait", "progress-timeout")
@@ -40,11 +42,20 @@ func newNodeRemoveCommand() *cobra.Command {
 		if *timeout <= 0 {
 			return newUsageError("--progress-timeout is %s, expected a positive duration", *timeout)
 		}
-		if *acceptsLoss && !*isForced {
-			return newUsageError("--accept-data-loss needs --force")
+		name := arguments[0]
+		isAssumedStopped := slices.Contains(*assumedNames, name)
+		if (*acceptsLoss || len(*assumedNames) > 0) && !*isForced {
+			return newUsageError("--accept-data-loss and --assume-stopped need --force")
+		}
+		if *acceptsLoss && !isAssumedStopped {
+			return newUsageError("if %s still runs behind a partition, it can acknowledge saves that are then lost too; "+
+				"make sure that it is stopped; then run:\n  %s", name, formatCommandAssumingStopped(command, append(*assumedNames, name)))
 		}
 		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
-			name, sequencers := arguments[0], control.NewClient(dialer)
+			sequencers := control.NewClient(dialer)
+			if _, err := findNamedNodes(dialer.Views.Get(), *assumedNames); err != nil {
+				return err
+			}
 			removeNode := sequencers.RemoveNode
 			if *isForced {
 				removeNode = func(_ context.Context, name string) (*cluster.View, error) {
@@ -63,11 +74,17 @@ func newNodeRemoveCommand() *cobra.Command {
 				return err
 			}
 			dialer.Views.Update(view)
-			if node, _ := view.FindNodeByName(name); !node.Removed {
+			node, _ := view.FindNodeByName(name)
+			if !node.Removed {
 				if *skipsWait {
 					return printText(command, "%s is draining; keep it running until `cutlog status` no longer lists it\n", name)
 				}
 				if err := waitForRemoval(command, sequencers.GetStatus, name, *timeout); err != nil {
+					return err
+				}
+			}
+			if isAssumedStopped {
+				if err := markNodeStopped(command, sequencers, node); err != nil {
 					return err
 				}
 			}

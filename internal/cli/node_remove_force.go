@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -58,4 +59,14 @@ func forceRemoval(
 			command.PrintErrf("%s is not removed yet: %s\n", name, waitsFor)
 		}
 	}
+}
+
+// markNodeStopped records --assume-stopped for a node that has been removed, so that `token revoke` does not ask again.
+func markNodeStopped(command *cobra.Command, sequencers *control.Client, node cluster.Node) error {
+	ctx, cancel := context.WithTimeout(command.Context(), adminRequestTimeout)
+	defer cancel()
+	if err := sequencers.MarkNodesStopped(ctx, []cluster.Node{node}); err != nil {
+		return fmt.Errorf("%s is removed, but not recorded as stopped; repeat this command: %w", node.Name, err)
+	}
+	return nil
 }

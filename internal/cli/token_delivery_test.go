@@ -6,28 +6,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
 func TestRevocationIsSentAgainToNodesThatMayHaveStarted(t *testing.T) {
-	closed, recorded := delivery{state: deliveryPortClosed}, delivery{state: deliveryRecorded}
-	starting := delivery{state: deliveryConfirmed, isStarting: true}
+	recorded, starting := new(node.RevocationReceipt), &node.RevocationReceipt{IsStarting: true}
 	// Node 2 starts during the first round, and confirms node 3 before it gets the revocation in the second.
-	responses := map[cluster.NodeID][]delivery{
-		1: {recorded}, 2: {closed, recorded}, 3: {closed, starting, recorded}, 4: {closed, closed, closed, closed},
+	responses := map[cluster.NodeID][]*node.RevocationReceipt{
+		1: {recorded}, 2: {nil, recorded}, 3: {nil, starting, recorded}, 4: {nil, nil, nil, nil}, 5: {nil},
 	}
-	send := func(targets []cluster.Node) (deliveries []delivery) {
-		for _, target := range targets {
-			require.NotEmpty(t, responses[target.ID], "node %d got too many requests", target.ID)
-			response := responses[target.ID][0]
-			response.target, responses[target.ID] = target, responses[target.ID][1:]
-			deliveries = append(deliveries, response)
+	var deliveries []delivery
+	for id := range responses {
+		deliveries = append(deliveries, delivery{target: cluster.Node{ID: id}, isAssumedStopped: id != 5})
+	}
+	sendRound := func(deliveries []delivery) {
+		for index, sent := range deliveries {
+			require.NotEmpty(t, responses[sent.target.ID], "node %d got too many requests", sent.target.ID)
+			deliveries[index].receipt, responses[sent.target.ID] = responses[sent.target.ID][0], responses[sent.target.ID][1:]
 		}
-		return deliveries
 	}
-	states := map[cluster.NodeID]deliveryState{}
-	for _, sent := range repeatDeliveries(send([]cluster.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}), send) {
-		states[sent.target.ID] = sent.state
+	receipts := map[cluster.NodeID]*node.RevocationReceipt{}
+	for _, sent := range deliverRevocation(deliveries, sendRound) {
+		receipts[sent.target.ID] = sent.receipt
 	}
-	expected := map[cluster.NodeID]deliveryState{1: deliveryRecorded, 2: deliveryRecorded, 3: deliveryRecorded, 4: deliveryPortClosed}
-	require.Equal(t, expected, states)
+	require.Equal(t, map[cluster.NodeID]*node.RevocationReceipt{1: recorded, 2: recorded, 3: recorded, 4: nil, 5: nil}, receipts)
 }

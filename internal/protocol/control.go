@@ -20,6 +20,7 @@ var (
 	AddNodes         = defineCall[ControlRequest, cluster.View](10, "AddNodes", getControlProfile)
 	RemoveNode       = defineCall[ControlRequest, cluster.View](11, "RemoveNode", getControlProfile)
 	RevokeToken      = defineCall[ControlRequest, cluster.View](12, "RevokeToken", getControlProfile)
+	MarkNodesStopped = defineCall[ControlRequest, cluster.View](75, "MarkNodesStopped", getControlProfile)
 	CreateToken      = defineCall[TokenRequest, IssuedToken](13, "CreateToken", getControlProfile)
 )
 

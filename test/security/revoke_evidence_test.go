@@ -16,7 +16,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -148,15 +147,25 @@ func TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, moved, revoked.Token))
 }
 
-func requireKnownIssueOfRevoke(t *testing.T, c *testcluster.Cluster, isolated *testcluster.Node, revoked auth.Token) {
+// requireUnconfirmed checks that the command names a running node that it cannot reach, and that its remedy works once that node is stopped.
+func requireUnconfirmed(t *testing.T, c *testcluster.Cluster, isolated *testcluster.Node, revoked auth.Token) {
 	result := invokeRevoke(c, revoked.ID)
-	assert.Regexp(t, "assumed to be stopped.*"+isolated.Name, result.Stderr)
-	statusCode := waitForDecision(t, c, isolated, revoked.Token)
-	knownissue.ExpectFailure(t, result.ExitCode != 0 || statusCode == http.StatusUnauthorized,
-		"the command fails while a running node accepts the token", statusCode)
+	require.Equal(t, http.StatusOK, waitForDecision(t, c, isolated, revoked.Token))
+	require.Equal(t, 1, result.ExitCode)
+	isolated.Kill()
+	runRemedy(t, c, result, "token revoke "+revoked.ID+" --assume-stopped "+isolated.Name)
 }
 
-func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
+// runRemedy runs the command on the last line of an error.
+func runRemedy(t *testing.T, c *testcluster.Cluster, refusal testcluster.Result, expectedArguments string) {
+	t.Helper()
+	_, remedy, _ := strings.Cut(refusal.Stderr, ":\n  cutlog ")
+	remedy, _, _ = strings.Cut(remedy, "\n")
+	require.Equal(t, expectedArguments, remedy, refusal.Stderr)
+	c.Run(strings.Fields(remedy)...)
+}
+
+func TestRevokeFailsForANodeBehindResets(t *testing.T) {
 	t.Parallel()
 	c, isolated, revoked := startWithIsolatedNode(t)
 	for _, source := range c.Nodes { // a closed port responds like a firewall that sends resets
@@ -164,10 +173,10 @@ func TestKnownIssueRevokeTakesAResetForAStoppedNode(t *testing.T) {
 			restartWithAddress(t, c, source, isolated, net.JoinHostPort(c.Host, "1"), false)
 		}
 	}
-	requireKnownIssueOfRevoke(t, c, isolated, revoked)
+	requireUnconfirmed(t, c, isolated, revoked)
 }
 
-func TestKnownIssueRevokeMissesAPortThatNoRespondingNodeKnows(t *testing.T) {
+func TestRevokeFailsForAPortThatNoRespondingNodeKnows(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--tls")
 	network, moved, peer := c.InterposeNetwork(), c.GetNode("aggregator-1"), c.GetNode("aggregator-2")
@@ -176,18 +185,20 @@ func TestKnownIssueRevokeMissesAPortThatNoRespondingNodeKnows(t *testing.T) {
 	peer.Stop() // announced ports are only in memory
 	peer.Start()
 	require.Equal(t, http.StatusOK, waitForDecision(t, c, peer, c.Token))
-	requireKnownIssueOfRevoke(t, c, moved, revoked)
+	requireUnconfirmed(t, c, moved, revoked)
 }
 
-func TestKnownIssueRevokeTakesASilentRemovedNodeForStopped(t *testing.T) {
+func TestRevokeFailsForASilentRemovedNode(t *testing.T) {
 	t.Parallel()
 	c, isolated, revoked := startWithIsolatedNode(t)
 	silent, err := net.Listen("tcp", net.JoinHostPort(c.Host, "0"))
 	require.NoError(t, err)
 	defer silent.Close()
-	for _, source := range listAddressSources(c) {
-		restartWithAddress(t, c, source, isolated, silent.Addr().String(), true)
+	for _, source := range c.Nodes {
+		if source != isolated {
+			restartWithAddress(t, c, source, isolated, silent.Addr().String(), false)
+		}
 	}
 	c.Run("node", "remove", isolated.Name)
-	requireKnownIssueOfRevoke(t, c, isolated, revoked)
+	requireUnconfirmed(t, c, isolated, revoked)
 }

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"encoding/json"
 	"net"
 	"net/http"
 	"os"
@@ -22,7 +23,9 @@ func TestRevokedTokenGetsNoAddressesFromItsOwnRevocation(t *testing.T) {
 	require.NoError(t, err)
 	defer response.Body.Close()
 	require.Equal(t, http.StatusOK, response.StatusCode)
-	require.Empty(t, response.Header.Values(node.NodeAddressHeader))
+	var receipt node.RevocationReceipt
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&receipt))
+	require.Equal(t, node.RevocationReceipt{Node: c.GetNode("gateway-1").GetID()}, receipt)
 }
 
 func TestTokenThatRevokesItselfFindsANodeInAPortMove(t *testing.T) {

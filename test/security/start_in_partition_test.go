@@ -23,8 +23,8 @@ func TestNodeThatMissedARevocationInItsViewConfirmsNoStartingNode(t *testing.T) 
 	require.Equal(t, http.StatusOK, waitForDecision(t, c, running, revoked.Token))
 	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(other *testcluster.Node) bool { return slices.Contains(zone, other) })
 	network.Partition(zone, others)
-	// The command would dial the zone through the blocked proxies, so its delivery is repeated at the node's own port.
-	require.Contains(t, invokeRevoke(c, revoked.ID).Stderr, "the cluster revoked")
+	// The command may dial the zone only through the blocked proxies, so its delivery is repeated at the node's own port.
+	c.Run("token", "revoke", revoked.ID, "--assume-stopped", running.Name+","+starting.Name)
 	code, err := getStatusCode(t, newHTTPClient(t, c), http.MethodPut, "https://"+running.Address+node.RevocationPath+revoked.ID, c.Token)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, code)

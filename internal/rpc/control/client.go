@@ -150,6 +150,12 @@ func (c *Client) RevokeToken(ctx context.Context, tokenID string) error {
 	return err
 }
 
+// MarkNodesStopped records that removed nodes have stopped, so that revocations need not reach them.
+func (c *Client) MarkNodesStopped(ctx context.Context, nodes []cluster.Node) error {
+	_, err := c.changeView(ctx, protocol.MarkNodesStopped, protocol.ControlRequest{Nodes: nodes})
+	return err
+}
+
 func (c *Client) changeView(
 	ctx context.Context, call protocol.Call[protocol.ControlRequest, cluster.View], request protocol.ControlRequest,
 ) (*cluster.View, error) {

@@ -120,8 +120,13 @@ func (p *process) authenticateRequest(request *http.Request) (*auth.Session, err
 	case <-request.Context().Done():
 	case <-time.After(getConfirmationTimeout(request)):
 	}
-	return nil, p.newUnconfirmedError()
+	return nil, unconfirmedViewError{p.newUnconfirmedError()}
 }
+
+// unconfirmedViewError is the refusal of any token by a node that is starting.
+type unconfirmedViewError struct{ error }
+
+func (e unconfirmedViewError) Unwrap() error { return e.error }
 
 // getConfirmationTimeout obeys the request's timeout parameter. Its route refuses a malformed one.
 func getConfirmationTimeout(request *http.Request) time.Duration {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -237,8 +236,8 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 	if request.ContentLength != 0 && (err != nil || session.Access == auth.Public) {
 		writer.Header().Set("Connection", "close") // otherwise the response waits for the body
 	}
-	if revoked, isRevoked := errors.AsType[auth.RevokedError](err); isRevoked && isSelfRevocation(request, revoked.Principal) {
-		p.recordRevocation(writer, revoked.Principal.TokenID, revoked.Principal)
+	if receipt := p.buildReceiptOfRefusal(request, err); receipt != nil {
+		_ = WriteJSON(writer, receipt) // it always encodes
 		return
 	}
 	if err != nil {

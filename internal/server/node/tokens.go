@@ -3,23 +3,36 @@ package node
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"net/http"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // RevocationPath, followed by a token ID, takes the PUT with which `token revoke` reaches a node that the leader does not.
 const RevocationPath = "/internal/revocations/"
 
-// NodeAddressHeader, in the response to that PUT, has a value "ID ADDRESS" for each address that the node knows for a member.
-// During a port move, the node that the command must reach may listen at another port than the gateway knows.
-const NodeAddressHeader = "Cutlog-Node-Address"
+// RevocationReceipt is the response to that PUT, and means that Node refuses the token.
+type RevocationReceipt struct {
+	Node cluster.NodeID `json:"node"`
+	// IsStarting means that the node refuses every token until it has confirmed its view, and has not stored the revocation.
+	IsStarting bool `json:"is_starting,omitempty"`
+	// RecordError says why the node's host has no record of the revocation.
+	RecordError string `json:"record_error,omitempty"`
+	// KnownAddresses has every address that the node knows for members, which differ between nodes during a port move.
+	KnownAddresses map[cluster.NodeID][]string `json:"known_addresses,omitempty"`
+}
+
+// removalAcknowledgementTimeout covers an election, since the removed node may have been the leader.
+const removalAcknowledgementTimeout = 5 * time.Second
 
 func (p *process) serveRevocation(writer http.ResponseWriter, request *http.Request) error {
 	id := request.PathValue("id")
@@ -27,29 +40,47 @@ func (p *process) serveRevocation(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	p.authenticator.RevokeToken(id)
-	p.recordRevocation(writer, id, auth.GetPrincipal(request.Context()))
-	return nil
+	return WriteJSON(writer, p.recordRevocation(id, auth.GetPrincipal(request.Context())))
 }
 
-// recordRevocation responds to a failure with 507, because 503 means that the node is starting.
-func (p *process) recordRevocation(writer http.ResponseWriter, id string, caller auth.Principal) {
+func (p *process) recordRevocation(id string, caller auth.Principal) *RevocationReceipt {
+	receipt := &RevocationReceipt{Node: p.Self.ID, KnownAddresses: map[cluster.NodeID][]string{}}
 	for _, member := range p.Views.Get().Nodes {
-		addresses := p.Dialer.ListKnownAddresses(member.Address)
-		if caller.TokenID == id && len(addresses) == 1 {
-			continue // a revoked token can repeat this request for ever, so it learns only of ports that are moving
-		}
-		for _, address := range addresses {
-			writer.Header().Add(NodeAddressHeader, fmt.Sprint(member.ID, " ", address))
+		// A revoked token can repeat this request for ever, so it learns only of ports that are moving.
+		if addresses := p.Dialer.ListKnownAddresses(member.Address); len(addresses) > 1 || caller.TokenID != id && !member.Removed {
+			receipt.KnownAddresses[member.ID] = addresses
 		}
 	}
 	if err := auth.RecordRevocations(p.options.Credentials.Directory, []string{id}); err != nil {
-		apierror.WriteResponseWithStatus(writer, http.StatusInsufficientStorage, err)
+		receipt.RecordError = err.Error()
 	}
+	return receipt
 }
 
-// isSelfRevocation reports whether request delivers the revocation of caller's own admin token, which needs the result of the record too.
-func isSelfRevocation(request *http.Request, caller auth.Principal) bool {
-	return request.Method == http.MethodPut && request.URL.Path == RevocationPath+caller.TokenID && caller.Check(auth.Admin) == nil
+// buildReceiptOfRefusal returns nil unless request delivers a revocation, and refusal shows that this node does not accept that token.
+func (p *process) buildReceiptOfRefusal(request *http.Request, refusal error) *RevocationReceipt {
+	id, isDelivery := strings.CutPrefix(request.URL.Path, RevocationPath)
+	if !isDelivery || request.Method != http.MethodPut {
+		return nil
+	}
+	if _, isStarting := errors.AsType[unconfirmedViewError](refusal); isStarting {
+		return &RevocationReceipt{Node: p.Self.ID, IsStarting: true}
+	}
+	revoked, isRevoked := errors.AsType[auth.RevokedError](refusal)
+	if caller := revoked.Principal; isRevoked && caller.TokenID == id && caller.Check(auth.Admin) == nil {
+		return p.recordRevocation(id, caller)
+	}
+	return nil
+}
+
+// acknowledgeRemoval records that this node accepts no token any more, so that revocations need not reach it. Its port must be closed.
+func (p *process) acknowledgeRemoval(ctx context.Context) {
+	p.listener.closeConnections()
+	ctx, cancel := context.WithTimeout(ctx, removalAcknowledgementTimeout)
+	defer cancel()
+	if err := control.NewClient(p.ClientDialer).MarkNodesStopped(ctx, []cluster.Node{p.Self}); err != nil {
+		p.Logger.Warn("cannot acknowledge the removal, so `token revoke` will need --assume-stopped for this node", "error", err)
+	}
 }
 
 func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {

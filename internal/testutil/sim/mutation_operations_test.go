@@ -4,6 +4,9 @@ package sim
 var operationMutations = []mutation{
 	{"recovery ignores a draining replica", sequencerDirectory + "state/queries.go",
 		"return node.Removed", "return node.Removed || s.View.IsDraining(id)"},
+	{"a member is recorded as stopped", "model/cluster/stopped.go", "!listed.Removed {", "listed.ID == 0 {"},
+	{"a stopped node replaces the earlier ones", "model/cluster/stopped.go",
+		"slices.Insert(v.StoppedNodes, index, stopped.ID)", "append(v.StoppedNodes[index:index:index], stopped.ID)"},
 	{"a removal closes no segment first", sequencerDirectory + "reconcile/drain_shard.go",
 		"if !live.Closed && live.Shard", "if false && live.Shard"},
 	{"a removal closes no segment first", "server/logserver/replica/proof.go", "|| s.Closed && s.", "|| !s.Closed || s."},

@@ -53,6 +53,20 @@ func (s *simulation) addNodes(request *protocol.ControlRequest, isCanceled func(
 func (s *simulation) removeNode(p *process, isCanceled func() bool, next func()) {
 	isDone := func() bool { return p.getMember().Removed || isCanceled() }
 	s.repeatCommand((*sequencing.Machine).RemoveNode, &protocol.ControlRequest{Name: p.name}, isDone, next)
+	// This races with the removal, so the leader must refuse it at first.
+	isRecorded := func() bool { return s.newestView.IsStopped(p.address.GetNode()) || s.isHealed || isCanceled() }
+	s.repeatCommand((*sequencing.Machine).MarkNodesStopped, &protocol.ControlRequest{Nodes: []cluster.Node{p.getMember()}}, isRecorded, nil)
+}
+
+// checkStoppedNodes requires that revocations skip only removed nodes, and that a history forgets none of those.
+func (s *simulation) checkStoppedNodes(previous, view *cluster.View) {
+	for _, member := range view.Nodes {
+		if view.IsStopped(member.ID) && !member.Removed {
+			s.fail("view %d has the member %s as stopped", view.Version, member.Name)
+		} else if previous.IsStopped(member.ID) && !view.IsStopped(member.ID) && previous.HistoryID == view.HistoryID {
+			s.fail("view %d has forgotten that %s has stopped", view.Version, member.Name)
+		}
+	}
 }
 
 // replaceNode adds a successor, and then removes p.

@@ -64,7 +64,7 @@ func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.Contro
 
 func newLastCopyRefusal(name, cause string) error {
 	return newRefusal("cannot remove %s: it may hold the only copy of acknowledged saves, because %s; "+
-		"start it, or add --accept-data-loss if its disk is gone for good", name, cause)
+		"start it, or add --accept-data-loss --assume-stopped %[1]s if it is stopped and its disk is gone for good", name, cause)
 }
 
 // planDrain marks node as draining in view, and returns the spare that takes over, if any.
