@@ -24,4 +24,4 @@ An HTTP client that omits `Cutlog-History` is fenced, but not if its agent is ne
 **Cost.** A restore rebuilds the indexers and resolvers. Moving all directories in one stop counts as a restore, unless `node.witness` is deleted.
 
 **Tests.** `TestRestoredCopyBeginsANewHistory`, `TestCopiesOfDifferentMomentsRestoreACommonPrefix`, `TestMovedDirectoriesKeepTheHistory`, `TestRestoreWithoutALogServersCopyWaitsAndDeletesNothing`,
-`TestNodesThatMissedARestoreServeNothingOfTheLostPart`, `TestRestoreKeepsTokensAndLaterRevocations`. `TestKnownIssueUndeclaredSnapshotRestoreKeepsTheHistoryID` shows the limit.
+`TestNodesThatMissedARestoreServeNothingOfTheLostPart`, `TestRestoreKeepsTokensAndLaterRevocations`. `TestUndeclaredSnapshotRestoreKeepsTheHistoryID` shows the limit.

@@ -16,7 +16,6 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -201,7 +200,7 @@ func TestRestoreKeepsTokensAndLaterRevocations(t *testing.T) {
 	require.Contains(t, readHead(revoked).Stderr, "is revoked")
 }
 
-func TestKnownIssueUndeclaredSnapshotRestoreKeepsTheHistoryID(t *testing.T) {
+func TestUndeclaredSnapshotRestoreKeepsTheHistoryID(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	c.Stop()
@@ -218,7 +217,8 @@ func TestKnownIssueUndeclaredSnapshotRestoreKeepsTheHistoryID(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(linkDirectory, node.Name), filepath.Join(node.DataDirectory, "node.witness")))
 	}
 	c.Resume()
-	knownissue.ExpectFailure(t, c.Dial().GetHistoryID() != historyID, "a history that lost position 1 has a new ID", historyID)
+	require.Equal(t, historyID, c.Dial().GetHistoryID(), "no disk records the lost position")
+	require.Equal(t, "0\n", c.Run("head"))
 }
 
 func TestMovedDirectoriesKeepTheHistory(t *testing.T) {

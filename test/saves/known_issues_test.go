@@ -10,19 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-func TestKnownIssueLateUnconditionalOpenFencesTheLiveWriter(t *testing.T) {
-	t.Parallel()
-	c := testcluster.Start(t, "--gateways", "2")
-	paused, live, pausedNode := gateway{t, c.Servers[0]}, gateway{t, c.Servers[1]}, c.GetNode("gateway-1")
-	pausedNode.Pause()
-	readStatusCode := paused.queueOpen("a/open?timeout=2m")
-	opened := live.openAgent("a")
-	pausedNode.Resume()
-	readStatusCode()
-	saved := live.saveFile("a", opened.Epoch, opened.NextSequence, "file", "?timeout=2m")
-	knownissue.ExpectFailure(t, saved.statusCode != http.StatusConflict, "an abandoned open fences nobody", saved)
-}
-
 func TestKnownIssueSaveWithoutHistoryHeaderAppliesToAnotherHistory(t *testing.T) {
 	t.Parallel()
 	first, second := gateway{t, testcluster.Start(t).Servers[0]}, gateway{t, testcluster.Start(t).Servers[0]}

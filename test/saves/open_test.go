@@ -48,12 +48,18 @@ func TestConditionalOpenThatAPausedGatewayExecutesLateFencesNobody(t *testing.T)
 		paused.createFile("a", opened.Epoch, opened.NextSequence+2)
 	}
 	requireRefusal(t, apierror.InvalidArgument, live.sendRequest(http.MethodPost, "a/open?previous_epoch=", ""))
+}
 
-	t.Log("without the condition, the late open does fence")
+func TestLateUnconditionalOpenFencesTheLiveWriter(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--gateways", "2")
+	paused, live, pausedNode := gateway{t, c.Servers[0]}, gateway{t, c.Servers[1]}, c.GetNode("gateway-1")
 	pausedNode.Pause()
 	readStatusCode := paused.queueOpen("a/open?timeout=2m")
 	opened := live.openAgent("a")
 	pausedNode.Resume()
 	require.Equal(t, http.StatusOK, readStatusCode())
 	requireRefusal(t, apierror.Fenced, live.saveFile("a", opened.Epoch, opened.NextSequence, "stale", "?timeout=2m"))
+	reopened := live.openAgent("a")
+	require.EqualValues(t, 1, live.createFile("a", reopened.Epoch, reopened.NextSequence).Position)
 }

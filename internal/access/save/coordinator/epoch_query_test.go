@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -20,4 +21,15 @@ func TestTailsFromBeforeAFenceDoNotProveThatASaveNeverAppears(t *testing.T) {
 		h.deliverMessage(replica.Node, tail)
 	}
 	require.Empty(t, h.events)
+}
+
+func TestFencedWriterGetsTheReceiptOfAChangeWithoutAnEpoch(t *testing.T) {
+	h := newHarness()
+	call := h.routeSave(1)
+	h.describeLog(protocol.LogDescription{Owner: protocol.LogOwner{Epoch: 2, Generation: 2}, Cut: 1})
+	h.deliverMessage(peerGateway, &protocol.ChangeState{
+		Nonce: call.wait.nonce, Outcome: change.Outcome{Status: change.StatusApplied, Position: 1}, Digest: call.Digest,
+	})
+	require.NoError(t, h.events[0].Err, "the change does not record whether epoch 1 or 2 saved it")
+	require.Equal(t, change.Outcome{Status: change.StatusApplied, Position: 1}, h.events[0].Outcome)
 }

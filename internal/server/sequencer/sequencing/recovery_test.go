@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
@@ -154,6 +155,14 @@ func TestEndIsAnnouncedUntilClosedSegmentIsCut(t *testing.T) {
 	h.advanceTime(5 * time.Second)
 	require.Empty(t, takeReminders())
 	require.Empty(t, h.listProblems())
+}
+
+func TestSplitRecordIsDroppedIfTheThirdReplicaLostItsDisk(t *testing.T) {
+	h, opened := fenceWriter(t)
+	h.startNode(serverC) // it had acknowledged X
+	h.serveSeals(map[cluster.NodeID]string{serverA: "aX", serverB: "aY", serverC: ""}, 3*segments.FillTimeout)
+	end := h.waitForLeader().env.State.Segments[opened.ID].GetCommitted()
+	require.Equal(t, makePrefix("a"), end, "no disk shows whether X or Y was acknowledged")
 }
 
 func TestOpenSegmentsMoveToEmptyShard(t *testing.T) {
