@@ -51,6 +51,7 @@ func collectElements[T any](t *testing.T, elements iter.Seq2[T, error]) (collect
 }
 
 func TestReads(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	f := readFixture{Cluster: testcluster.Start(t)}
 	f.reader = f.dialUncached(t, false)
 	var err error

@@ -16,6 +16,7 @@ import (
 )
 
 func TestReadCommands(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	cluster := testcluster.Start(t)
 	ctx := testcluster.NewContext(t)
 	agent, err := cluster.Dial().OpenAgent(ctx, "alice")

@@ -70,6 +70,7 @@ func (d *deployment) waitUntilHealthy() (status cluster.Status) {
 }
 
 func startDeployment(t *testing.T) *deployment {
+	testcluster.SkipUnlessSmokeTest(t)
 	d := &deployment{t: t, directory: t.TempDir(), supervisors: map[string]*exec.Cmd{}}
 	d.hosts = []string{testcluster.PickLoopbackHost(), testcluster.PickLoopbackHost(), testcluster.PickLoopbackHost()}
 	require.NoError(t, os.WriteFile(filepath.Join(d.directory, "hosts.txt"), []byte(strings.Join(d.hosts, "\n")), 0o600))

@@ -244,6 +244,7 @@ func TestSavesAndQueriesContinueWithoutSequencers(t *testing.T) {
 }
 
 func TestAgentSurvivesRestartsOfEveryNode(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	t.Parallel()
 	c := testcluster.Start(t)
 	agent := openAgent(t, c.Dial(), "agent")

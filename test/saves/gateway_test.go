@@ -84,6 +84,7 @@ func requireRefusal(t *testing.T, expected apierror.Code, result response) {
 }
 
 func TestGatewayRetriesAndFencing(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	t.Parallel()
 	c := testcluster.Start(t, "--gateways", "2")
 	gateways := []gateway{{t, c.Servers[0]}, {t, c.Servers[1]}}

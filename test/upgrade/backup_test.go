@@ -151,6 +151,7 @@ func TestRecordBackup(t *testing.T) {
 
 // extractBackup also reserves the hosts, whose addresses the certificates fix, against another run of the test.
 func extractBackup(t *testing.T, name string) (*deployment, backupManifest) {
+	testcluster.SkipUnlessSmokeTest(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs several loopback addresses")
 	}

@@ -117,6 +117,7 @@ func describeArchive(t *testing.T, response readResponse) (members []string) {
 }
 
 func TestReadRoutes(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	f := startReadFixture(t)
 	// The later subtests extend the history.
 	t.Run("head and status", f.testHeadAndStatus)

@@ -13,6 +13,7 @@ import (
 )
 
 func TestACodingAgentReadsEditsAndSeesConflicts(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	c, ctx := testcluster.Start(t), testcluster.NewContext(t)
 	command := testcluster.NewCommand(t,
 		testcluster.Invocation{Arguments: []string{"mcp", "--agent", "model"}, Environment: c.GetEnvironment()})
