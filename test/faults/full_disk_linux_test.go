@@ -17,6 +17,7 @@ import (
 
 // enterMountNamespace reports whether the test may mount file systems. If not, it has run the test in a child process that may.
 func enterMountNamespace(t *testing.T) bool {
+	testcluster.SkipUnlessSmokeTest(t)
 	const variable = "TEST_IN_MOUNT_NAMESPACE"
 	if os.Getenv(variable) != "" {
 		return true

@@ -18,7 +18,10 @@ func TestPythonClient(t *testing.T) {
 }
 
 // With TLS, a socket that two processes share fails instead of mixing their responses.
-func TestPythonProcessesWithoutTLS(t *testing.T) { runPythonTests(t, "test_processes.py") }
+func TestPythonProcessesWithoutTLS(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
+	runPythonTests(t, "test_processes.py")
+}
 
 func TestPythonTruncationWithoutTLS(t *testing.T) { runPythonTests(t, "test_truncation.py") }
 

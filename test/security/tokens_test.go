@@ -142,6 +142,7 @@ func TestEachTokenCanDoOnlyWhatItsRoleAllowsOnEveryPort(t *testing.T) {
 }
 
 func TestRevocationEndsOpenConnections(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	t.Parallel()
 	c := testcluster.Start(t, "--tls")
 	ctx, httpClient := testcluster.NewContext(t), newHTTPClient(t, c)

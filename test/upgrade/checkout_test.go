@@ -45,6 +45,7 @@ func TestRecordCheckout(t *testing.T) {
 }
 
 func TestReleasedCheckoutKeepsItsEditsConflictAndWithheldFile(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	t.Parallel()
 	c := testcluster.StartFromArchive(t, formatArchivePath("ce48c43-checkout"))
 	checkout := filepath.Join(c.Directory, checkoutName)

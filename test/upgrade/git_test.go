@@ -29,6 +29,7 @@ func recordRepository(r *recorder) {
 }
 
 func TestExportAndImportContinueThoseOfARelease(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	t.Parallel()
 	c := testcluster.StartFromArchive(t, formatArchivePath("ce48c43"))
 	repository := filepath.Join(c.Directory, repositoryName)

@@ -41,6 +41,7 @@ func summarizeResponse(t *testing.T, url string) string {
 }
 
 func TestReleasedDataGivesTheSameResponses(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	for commit, recorded := range releases {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()

@@ -66,6 +66,9 @@ func TestClientTunnelsToNodesThatItCannotReach(t *testing.T) {
 }
 
 func TestTunnelLeavesAPausedGateway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits 30 s for a connection to time out")
+	}
 	t.Parallel()
 	indexer := startNode(t, respondWithName("indexer"))
 	view := &cluster.View{ClusterID: "test", Version: 1, Nodes: []cluster.Node{{ID: 1, Role: cluster.Indexer, Address: indexer.Address}}}

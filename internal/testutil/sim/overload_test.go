@@ -16,6 +16,9 @@ import (
 var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
 
 func TestOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("one seed takes several seconds")
+	}
 	if *tracedSeed != 0 {
 		report, err := RunOverload(*tracedSeed, os.Stdout)
 		require.NoError(t, err, report)
