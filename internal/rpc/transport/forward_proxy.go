@@ -66,7 +66,8 @@ func requestProxyTunnel(ctx context.Context, connection net.Conn, user *url.User
 		}
 	}()
 	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}
-	if password, _ := user.Password(); user != nil {
+	if user != nil {
+		password, _ := user.Password()
 		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
 	if err := request.Write(connection); err != nil {

@@ -115,10 +115,12 @@ func (c *connection) finishCall(id jsonrpc.ID, response []byte) (line []byte, re
 		return response, 0
 	}
 	delete(c.calls, id)
-	if finished.ticket.release(); finished.batch == nil {
+	finished.ticket.release()
+	if finished.batch == nil {
 		return response, finished.reservedBytes
 	}
-	if finished.batch.responses = append(finished.batch.responses, response); len(finished.batch.responses) == finished.batch.callCount {
+	finished.batch.responses = append(finished.batch.responses, response)
+	if len(finished.batch.responses) == finished.batch.callCount {
 		line = fmt.Appendf(nil, "[%s]", bytes.Join(finished.batch.responses, []byte(",")))
 	}
 	return line, finished.reservedBytes

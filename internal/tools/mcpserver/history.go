@@ -69,7 +69,8 @@ func (t *tools) listChanges(ctx context.Context, filter client.HistoryFilter, li
 			"position": published.Position, "agent": published.Agent, "sequence": published.Sequence, "status": published.Status,
 			"file_count": len(published.Operations), "first_paths": takeItems(paths, 0, maxDetailBytes),
 		}
-		if addMessage(item, published.Message, 0); !page.addItem(item) {
+		addMessage(item, published.Message, 0)
+		if !page.addItem(item) {
 			result.NextTo = published.Position
 			break
 		}
@@ -81,7 +82,8 @@ func (t *tools) listChanges(ctx context.Context, filter client.HistoryFilter, li
 // addMessage adds the part of message from offset that fits in maxDetailBytes.
 func addMessage(result map[string]any, message string, offset int) {
 	end := offset + fitText([]byte(message[offset:]), maxDetailBytes)
-	if result["message"] = message[offset:end]; end < len(message) {
+	result["message"] = message[offset:end]
+	if end < len(message) {
 		result["next_message_offset"] = end
 	}
 }
@@ -111,7 +113,8 @@ func (t *tools) showChange(ctx context.Context, input showChangeInput) (any, err
 	var skippedBytes uint64
 	err = patch.VisitPatches(ctx, t.store, t.store.ListChangeDifferences(ctx, published), func(file patch.FilePatch) error {
 		skippedCount := min(uint64(len(file.Text)), input.Offset-skippedBytes)
-		if text, skippedBytes = append(text, file.Text[skippedCount:]...), skippedBytes+skippedCount; len(text) > maxPageBytes {
+		text, skippedBytes = append(text, file.Text[skippedCount:]...), skippedBytes+skippedCount
+		if len(text) > maxPageBytes {
 			return errPageIsFull
 		}
 		return nil

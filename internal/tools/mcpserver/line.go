@@ -63,7 +63,8 @@ func parseLine(line []byte) ([]message, error) {
 			return nil, fmt.Errorf("it has more than %d bytes besides tool arguments", maxEnvelopeBytes)
 		}
 		envelope := jsontext.Value(value)
-		if messages[index].byteCount = len(value); end > 0 {
+		messages[index].byteCount = len(value)
+		if end > 0 {
 			messages[index].arguments, envelope = value[start:end], slices.Concat(value[:start], []byte("{}"), value[end:])
 		}
 		if err := envelope.Format(); err != nil { // unlike the SDK, this refuses repeated names and trailing text

@@ -60,7 +60,8 @@ func newListPage[Item any](requestedCount uint64, maxBytes int) *listPage[Item] 
 
 // addItem returns false if the page is full.
 func (p *listPage[Item]) addItem(item Item) bool {
-	if p.freeBytes -= measureResult(item) + len(","); uint64(len(p.items)) == p.maxCount || p.freeBytes < 0 && len(p.items) > 0 {
+	p.freeBytes -= measureResult(item) + len(",")
+	if uint64(len(p.items)) == p.maxCount || p.freeBytes < 0 && len(p.items) > 0 {
 		return false
 	}
 	p.items = append(p.items, item)

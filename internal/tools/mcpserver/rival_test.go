@@ -71,7 +71,7 @@ func TestOutcomeOfOwnAcknowledgedSaveIsQueriedInItsEpoch(t *testing.T) {
 		saves = append(saves, pending)
 	}
 	// This is the state after a forced removal: epoch 1 has an acknowledgement of sequence 2, and epoch 2 has published it.
-	server.unresolvedSaves.Store(uint64(2), unresolvedSave{saves[0], 1})
+	server.unresolvedSaves.Store(uint64(2), &unresolvedSave{saves[0].WaitUntilDurable, 1})
 	for range 2 {
 		_, err := server.getOutcome(ctx, getOutcomeInput{Sequence: 2})
 		require.ErrorIs(t, err, client.ErrFenced)

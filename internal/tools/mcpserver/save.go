@@ -14,6 +14,7 @@ import (
 type saveChangeInput struct {
 	Message string     `json:"message,omitempty"`
 	Files   fileInputs `json:"files" jsonschema:"several edits of one file apply in order, and have the same base_version"`
+	Rebase  bool       `json:"rebase,omitempty" jsonschema:"after a conflict, merge with the other changes and save again, unless they overlap"`
 }
 
 func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
@@ -47,20 +48,30 @@ func (t *tools) saveChange(ctx context.Context, input saveChangeInput) (any, err
 	}
 	agent.LoadDeltaBases(ctx, change)
 	pending, err := agent.Submit(change)
-	if ticket.release(); err != nil {
+	if !input.Rebase { // a later save would take the sequence of the next attempt
+		ticket.release()
+	}
+	if err != nil {
 		return nil, t.reportRefusal(agent, err)
 	}
 	t.unresolvedSaves.Delete(pending.Sequence()) // that save was fenced, and a query with its epoch still says so
 	receipt, err := pending.WaitForOutcome(ctx)
 	if err != nil && apierror.From(err).Code == apierror.Unavailable {
-		t.unresolvedSaves.Store(pending.Sequence(), unresolvedSave{pending, agent.Epoch()})
-		return nil, fmt.Errorf("the change may still apply; do not save it again, "+
-			"but call get_outcome with agent %q, epoch %d and sequence %d: %w",
-			t.agentName, agent.Epoch(), pending.Sequence(), err)
+		return nil, t.reportUnknownOutcome(agent, pending.Sequence(), err, pending.WaitUntilDurable)
 	} else if err != nil {
 		return nil, t.reportRefusal(agent, err)
 	}
+	if input.Rebase && receipt.Status == client.StatusConflict {
+		return t.retryWithRebase(ctx, agent, change, receipt)
+	}
 	return newReceiptPage(receipt, 0, maxPageBytes), nil
+}
+
+// reportUnknownOutcome records a save that timed out, and that the agent is still sending.
+func (t *tools) reportUnknownOutcome(agent *client.Agent, sequence uint64, cause error, waitUntilDurable waitFunc) error {
+	t.unresolvedSaves.Store(sequence, &unresolvedSave{waitUntilDurable, agent.Epoch()})
+	return fmt.Errorf("the change may still apply; do not save it again, but call get_outcome with agent %q, epoch %d and sequence %d: %w",
+		t.agentName, agent.Epoch(), sequence, cause)
 }
 
 // reportRefusal lets the next save open the agent again if another writer has fenced it.
@@ -77,6 +88,9 @@ type receiptPage struct {
 	change.JSONReceipt
 	ConflictCount uint64 `json:"conflict_count,omitempty"`
 	NextOffset    uint64 `json:"next_offset,omitempty"`
+	// Rebased and MergeConflict explain the result of a rebase.
+	Rebased       string `json:"rebased,omitempty"`
+	MergeConflict string `json:"merge_conflict,omitempty"`
 }
 
 func newReceiptPage(receipt client.Receipt, offset uint64, maxBytes int) receiptPage {
@@ -88,9 +102,11 @@ func newReceiptPage(receipt client.Receipt, offset uint64, maxBytes int) receipt
 	return page
 }
 
+type waitFunc func(context.Context) (client.Receipt, error)
+
 type unresolvedSave struct {
-	*client.Pending
-	epoch uint64
+	waitUntilDurable waitFunc
+	epoch            uint64
 }
 
 type getOutcomeInput struct {
@@ -104,9 +120,9 @@ func (t *tools) getOutcome(ctx context.Context, input getOutcomeInput) (any, err
 	agent := cmp.Or(input.Agent, t.agentName)
 	// This server is still sending a save that timed out, so its absence would not be final.
 	value, _ := t.unresolvedSaves.Load(input.Sequence)
-	own, isUnresolved := value.(unresolvedSave)
+	own, isUnresolved := value.(*unresolvedSave)
 	if isUnresolved = isUnresolved && agent == t.agentName && cmp.Or(input.Epoch, own.epoch) == own.epoch; isUnresolved {
-		if _, err := own.WaitUntilDurable(ctx); err != nil {
+		if _, err := own.waitUntilDurable(ctx); err != nil {
 			return nil, err
 		}
 		input.Epoch = own.epoch // until the change is published, a forced removal can free its sequence

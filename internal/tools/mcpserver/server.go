@@ -31,7 +31,8 @@ const (
 
 const instructions = `cutlog is a version store that many agents edit at once. Read a file, then pass its version ` +
 	`as base_version to save_change ` +
-	`(0 for a new file). If the status is "conflict", nothing was changed: read the file again, redo the edit and save again.`
+	`(0 for a new file). If the status is "conflict", nothing was changed: read the file again, redo the edit and save again. ` +
+	`With rebase, the server first merges your change with the others, if they touch other lines.`
 
 // Dial connects to the cluster. Serve calls it at each tool call until it succeeds, and closes the client.
 type Dial func(context.Context) (*client.Client, error)

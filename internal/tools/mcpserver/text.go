@@ -98,9 +98,10 @@ func (e textEdit) checkMatchCount(text, pattern string) error {
 		index := strings.Index(text[offset:], pattern)
 		if index < 0 {
 			break
-		} else if offset += index + 1; e.replacesAll {
+		} else if e.replacesAll {
 			return nil
 		}
+		offset += index + 1
 	}
 	const advice = "expected once; include more of the text around it, or set replace_all"
 	switch matchCount {
