@@ -17,6 +17,7 @@ import (
 )
 
 func TestImportMergesWithTheAgentsEdits(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	text, other, third := generateLines("line", 20), generateLines("other", 20), generateLines("third", 20)
 	f := startGitFixture(t, tree{"both": text, "old": other, "moved": third, "gone": "1", "script": "1", "agent": "1"})
 	f.SaveFiles("agent", tree{"both": text + "agent\n", "old": other + "agent\n", "script": "executable:1", "agent": "2"})

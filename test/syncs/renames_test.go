@@ -10,9 +10,11 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func TestSyncCarriesAnEditAlongOnlyAnExactRename(t *testing.T) {
+	testcluster.MarkAsSmokeTest(t)
 	f := startFixture(t)
 	const base, edited, changed, merged = "a\nb\nc\n", "A\nb\nc\n", "a\nb\nC\n", "A\nb\nC\n"
 	rename := tree{"src/old": absent, "src/new": base}
