@@ -103,9 +103,7 @@ func newOverrideGateCommand() *cobra.Command {
 		Use: "override-gate NAME --force", Short: "Let a starting sequencer proceed without the voters that do not respond",
 		Args: cobra.ExactArgs(1),
 		Long: "A last resort for a voter that is gone for good. If the disks of the remaining sequencers\n" +
-			"are not current, the cluster reports the lost commits and stops serving. See docs/status.md.\n\n" +
-			"If the status shows that a restore waits for missing records, this command ends that wait,\n" +
-			"and the restore deletes every position from the first missing record on.",
+			"are not current, the cluster reports the lost commits and stops serving. See docs/status.md.",
 	}
 	flags := addClientFlags(command)
 	isForced := command.Flags().Bool("force", false, "accept that cuts which only the missing voters hold are lost")

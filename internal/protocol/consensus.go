@@ -95,10 +95,6 @@ type QueryGate struct {
 	Process uint64
 	// Applied is what the sender has applied.
 	Applied CommitPoint
-	// Origin is that of the sender's directory. Its vote may precede its first heartbeat.
-	Origin DirectoryOrigin
-	// IsMajorityInPlace means that a majority of the voters responded with OriginInPlace in the sender's last complete first round.
-	IsMajorityInPlace bool
 }
 
 // Code implements codec.Value.
@@ -107,8 +103,6 @@ func (m *QueryGate) Code(c *codec.Coder) {
 	codec.Uint(c, &m.FenceTerm)
 	codec.Uint(c, &m.Process)
 	m.Applied.Code(c)
-	codec.Uint(c, &m.Origin)
-	c.Bool(&m.IsMajorityInPlace)
 }
 
 // GateResponse describes a sequencer to one that is at the start gate.
@@ -131,8 +125,8 @@ type GateResponse struct {
 	IsOverridden bool
 	// Origin is that of the sender's directory.
 	Origin DirectoryOrigin
-	// WasSpare means that the view in the sender's directory listed it as a spare or a joining voter when it started.
-	WasSpare bool
+	// Point is the commit point at Applied.
+	Point CommitPoint
 	// Incarnations are the newest that the sender knows.
 	Incarnations []Incarnation
 }
@@ -150,7 +144,7 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	codec.Slice(c, &m.BootstrapIDs, (*codec.Coder).String)
 	c.Bool(&m.IsOverridden)
 	codec.Uint(c, &m.Origin)
-	c.Bool(&m.WasSpare)
+	m.Point.Code(c)
 	codec.Values(c, &m.Incarnations)
 }
 

@@ -44,11 +44,13 @@ func (p CommitProgress) Includes(point CommitPoint) bool {
 // DirectoryOrigin says whether a node may have seen more than its data directory records.
 type DirectoryOrigin uint8
 
-// A directory is OriginEmpty or OriginCopy until a leader has confirmed the node. The values are stored.
+// A leader that confirms the node resets its origin to OriginInPlace. The values are stored.
 const (
 	OriginInPlace DirectoryOrigin = iota
 	OriginEmpty
 	OriginCopy
+	// OriginRestored is set by `cutlog cluster restore-copies`. The commit point of such a node is of the copied history.
+	OriginRestored
 )
 
 // WitnessReport is what a node has seen of the history.
@@ -58,7 +60,7 @@ type WitnessReport struct {
 	Origin    DirectoryOrigin
 	// IsConfirmed means that the last HistoryVerdict of this boot reported no loss.
 	IsConfirmed bool
-	// IsFinal means that the directory is a copy of a node that had stored its last Point: it had stopped, or was still empty.
+	// IsFinal means that the directory is a copy of a node that had stored its last Point as it stopped.
 	IsFinal bool
 }
 

@@ -45,10 +45,11 @@ func recreateCluster(c *testcluster.Cluster) map[string]string {
 }
 
 // restartWithDisk returns a copy of the disk that node had.
-func restartWithDisk(t *testing.T, node *testcluster.Node, disk string) string {
+func restartWithDisk(t *testing.T, c *testcluster.Cluster, node *testcluster.Node, disk string) string {
 	node.Kill()
 	previous := node.CopyDisk()
 	node.RestoreDisk(disk)
+	c.Run("cluster", "confirm-move", "--data-dir", node.DataDirectory)
 	node.Start()
 	failovertest.WaitForResponse(t, http.MethodGet, "http://"+node.Address+"/healthz", "", http.StatusOK, "")
 	return previous
@@ -71,7 +72,7 @@ func TestSavesContinueWhileForeignNodesHaveTheAddressesOfMembers(t *testing.T) {
 			// With their sole sequencer, the foreign nodes are a cluster that has confirmed its history.
 			swapDisks := func() {
 				for _, node := range failovertest.GetNodes(c, "sequencer-1", "logserver-1", "indexer-1") {
-					disks[node.Name] = restartWithDisk(t, node, disks[node.Name])
+					disks[node.Name] = restartWithDisk(t, c, node, disks[node.Name])
 				}
 			}
 			restoreForeignFile()
@@ -104,7 +105,7 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	for _, node := range c.Nodes {
 		node.RestoreDisk(disks[node.Name])
 	}
-	failovertest.DeclareMove(t, c)
+	c.ConfirmMove()
 	c.Resume()
 	var agent *client.Agent
 	testcluster.WaitUntil(t, func() (err error) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,56 +35,44 @@ func TestRestoreWaitsForAnIntactCopyOfADamagedRecord(t *testing.T) {
 	c.Stop()
 	copies, logServers := copyDisks(c.Nodes), c.ListNodes(cluster.LogServer)
 	restoreDisks(c, copies)
-	declareRestore(t, c)
+	historyID := c.RestoreCopies()
 	for _, server := range logServers {
 		damageStoredRecord(t, server, "second")
 	}
+	failovertest.StartNodes(c.Nodes)
+	failovertest.WaitForProblem(c, "shard 1 lacks record 2 of segment")
 	for _, node := range c.Nodes {
-		node.Start()
+		node.Stop()
 	}
-	failovertest.WaitForProblem(c, "shard 1 has no intact copy of record 2")
-	c.KillAll()
 	for _, server := range logServers[:cluster.Quorum] { // a single copy may lack the record
 		server.RestoreDisk(copies[server.Name])
 	}
-	declareRestore(t, c)
+	require.Equal(t, historyID, c.RestoreCopies(), "a pending restore keeps its ID")
 	c.Resume()
 	requireHistory(t, c, "first", "second", "third")
 }
 
-func TestRestoreDropsThePositionsAfterLostContentOnlyAfterAnOverride(t *testing.T) {
+func TestRestoreDropsThePositionsAfterLostContentOnlyAfterTheCommand(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	createFiles(t, c, "a", "first", "lost")
-	var laterPaths []string
-	for index := range 30 { // more cuts than the commands of the stop, which the log servers do not see
-		laterPaths = append(laterPaths, fmt.Sprint("later", index))
-	}
-	createFiles(t, c, "b", laterPaths...)
-	logServers := c.ListNodes(cluster.LogServer)
-	for _, server := range logServers { // a node on a copy is ready only once it has seen the leader's commit point
+	createFiles(t, c, "b", "later")
+	for _, server := range c.ListNodes(cluster.LogServer) {
 		server.Stop()
-		server.RestoreDisk(server.CopyDisk())
-		server.Start()
-	}
-	c.WaitUntilHealthy()
-	c.Stop()
-	restoreDisks(c, copyDisks(c.Nodes))
-	declareRestore(t, c)
-	for _, server := range logServers {
 		damageStoredRecord(t, server, "lost")
 	}
+	for index := range 3 { // commits that the log servers' copies have not seen
+		c.Run("tag", fmt.Sprint("unseen", index), "--at", "1")
+	}
+	c.Stop()
+	restoreDisks(c, copyDisks(c.Nodes))
+	c.RestoreCopies()
 	failovertest.StartNodes(c.Nodes)
-	failovertest.WaitForProblem(c, "shard 1 lacks record 2 of segment")
-	testcluster.WaitUntil(t, func() error { // an election repeats the survey, and its wait
-		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
-		if match := regexp.MustCompile(`(sequencer-\d+) is not ready.*lacks record 2`).FindStringSubmatch(status.Stdout); match != nil {
-			c.Invoke(testcluster.Invocation{Arguments: []string{"node", "override-gate", match[1], "--force"}})
-		}
-		if status.ExitCode != 0 {
-			return fmt.Errorf("status: %s%s", status.Stdout, status.Stderr)
-		}
-		return nil
-	})
+	failovertest.WaitForProblem(c, "the restore can keep the positions through 1, of the 3")
+	refusal := c.Invoke(testcluster.Invocation{Arguments: []string{"cluster", "finish-restore", "--last-position", "3"}})
+	require.NotZero(t, refusal.ExitCode)
+	lastPosition, isNamed := c.FinishRestore()
+	require.True(t, isNamed)
+	require.EqualValues(t, 1, lastPosition)
 	requireHistory(t, c, "first")
 }

@@ -8,9 +8,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-func TestDeclaredRestoreWaitsForLogServersThatStartedEmptyAndWereKilled(t *testing.T) {
+func TestRestoreWaitsForLogServersThatStartedEmptyAndWereKilled(t *testing.T) {
 	t.Parallel()
-	const emptyShardProblem = "no log server of shard 1 has data"
+	const emptyShardProblem = "shard 1 lacks record 1 of segment"
 	c := testcluster.Start(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
@@ -20,16 +20,16 @@ func TestDeclaredRestoreWaitsForLogServersThatStartedEmptyAndWereKilled(t *testi
 		node.Wipe()
 	}
 	for range 3 {
+		c.RestoreCopies()
 		for _, node := range c.Nodes {
 			node.Start()
 		}
 		failovertest.WaitForProblem(c, emptyShardProblem)
 		c.KillAll()
-		declareRestore(t, c)
 	}
 	for _, node := range logServers[:cluster.Quorum] { // a single copy may lack the record
 		node.RestoreDisk(copies[node.Name])
 	}
-	c.Resume()
+	startRestore(c)
 	requireHistory(t, c, "first")
 }

@@ -28,30 +28,38 @@ func TestRestoreOfAStoppedClusterPublishesItsDurableSaves(t *testing.T) {
 	body := fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":"durable","base_version":0,"content":"durable"}]}`, agent.Epoch)
 	failovertest.WaitForResponse(t, http.MethodPut, c.Servers[0]+"/v1/agents/a/changes/2?wait=durable", body, http.StatusOK, `"durable"`)
 	c.Stop()
-	declareRestore(t, c)
+	c.RestoreCopies()
 	c.Resume()
 	requireHistory(t, c, "a/1", "durable")
 }
 
-func TestDiskFromBetweenTwoRestoresJoinsTheSecond(t *testing.T) {
+func TestDiskFromBetweenTwoRestoresIsRefused(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies := copyDisks(c.Nodes)
 	restoreDisks(c, copies)
+	c.RestoreCopies()
 	c.Resume()
 	createFiles(t, c, "b", "lost-1", "lost-2")
 	c.WaitUntilHealthy()
 	c.Stop()
 	oldDisk := c.GetNode("indexer-2").CopyDisk()
 	restoreDisks(c, copies)
+	c.RestoreCopies()
 	c.Resume()
 	createFiles(t, c, "b", "second")
 
 	indexer := c.GetNode("indexer-2")
 	indexer.Kill()
 	indexer.RestoreDisk(oldDisk)
+	indexer.Start()
+	waitUntilRefused(t, indexer)
+	indexer.Kill()
+	arguments := []string{"cluster", "restore-copies", "--data-dir", indexer.DataDirectory, "--history", c.Dial().GetHistoryID()}
+	require.Contains(t, c.Invoke(testcluster.Invocation{Arguments: arguments}).Stderr, "restores another")
+	indexer.Wipe()
 	indexer.Start()
 	c.WaitUntilHealthy()
 	c.GetNode("indexer-1").Kill()
@@ -72,11 +80,14 @@ func TestVoterWithDiscardedCommitsDoesNotBlockAFullStart(t *testing.T) {
 	c.Stop()
 	oldDisks := copyDisks(failovertest.GetNodes(c, "sequencer-3"))
 	restoreDisks(c, copies)
+	c.RestoreCopies()
 	c.Resume()
 	createFiles(t, c, "b", "second")
 	c.WaitUntilHealthy()
+	historyID := c.Dial().GetHistoryID()
 	c.Stop()
 	restoreDisks(c, oldDisks)
+	c.RestoreCopies("--history", historyID)
 	failovertest.StartNodes(c.Nodes)
 	requireHistory(t, c, "first", "second")
 	failovertest.OpenHTTPAgent(t, c.Servers[0], "c").SaveAndRead(c.Servers[0])
@@ -108,10 +119,12 @@ func TestVoterWithDiscardedCommitsRejoinsARunningCluster(t *testing.T) {
 	voter := c.GetNode("sequencer-3")
 	oldDisk := voter.CopyDisk()
 	restoreDisks(c, copies)
+	c.RestoreCopies()
 	c.Resume()
 	createFiles(t, c, "b", "second")
 	voter.Kill()
 	voter.RestoreDisk(oldDisk)
+	c.Run("cluster", "restore-copies", "--data-dir", voter.DataDirectory, "--history", c.Dial().GetHistoryID())
 	voter.Start()
 	testcluster.WaitUntil(t, func() error {
 		_, err := os.Stat(filepath.Join(voter.DataDirectory, "raft.discarded-00000001"))
@@ -130,34 +143,15 @@ func TestMoveOfTheSoleVotersHostKeepsTheHistoryID(t *testing.T) {
 	remaining := failovertest.GetNodes(c, "logserver-2", "logserver-3")
 	moved := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return slices.Contains(remaining, node) })
 	require.Greater(t, len(moved), len(remaining))
-	for _, node := range append(failovertest.GetNodes(c, "sequencer-1"), remaining...) {
-		waitForWitnessedCommit(t, c, node)
-	}
 	for _, node := range moved {
 		node.Stop()
 	}
 	restoreDisks(c, copyDisks(moved))
+	c.Run("cluster", "confirm-move", "--data-dir", c.GetNode("sequencer-1").DataDirectory)
 	failovertest.StartNodes(moved)
 	failovertest.OpenHTTPAgent(t, c.Servers[0], "b") // succeeds once the gateway has the history ID of a serving leader
 	requireHistory(t, c, "first")
 	require.Equal(t, historyID, c.Dial().GetHistoryID())
-}
-
-// waitForWitnessedCommit opens an agent until the witness file of node has changed twice. The first change may only add the history ID.
-func waitForWitnessedCommit(t *testing.T, c *testcluster.Cluster, node *testcluster.Node) {
-	t.Helper()
-	contents := map[string]bool{}
-	testcluster.WaitUntil(t, func() error {
-		content, err := os.ReadFile(filepath.Join(node.DataDirectory, "node.witness"))
-		if err != nil {
-			return err
-		}
-		if contents[string(content)] = true; len(contents) < 3 {
-			failovertest.OpenHTTPAgent(t, c.Servers[0], "witnessed")
-			return fmt.Errorf("the witness file of %s has had %d contents, expected 3", node.Name, len(contents))
-		}
-		return nil
-	})
 }
 
 func TestVoterOfAnAbandonedRestoreCostsNoPosition(t *testing.T) {
@@ -166,7 +160,7 @@ func TestVoterOfAnAbandonedRestoreCostsNoPosition(t *testing.T) {
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	originals := copyDisks(c.Nodes)
-	declareRestore(t, c)
+	c.RestoreCopies()
 	c.Resume()
 	createFiles(t, c, "b", "abandoned")
 	c.WaitUntilHealthy()
@@ -174,19 +168,14 @@ func TestVoterOfAnAbandonedRestoreCostsNoPosition(t *testing.T) {
 	voter := c.GetNode("sequencer-3")
 	abandonedDisk := voter.CopyDisk()
 	restoreDisks(c, originals)
-	for _, node := range c.Nodes { // a move, which keeps the original history ID
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "node.witness")))
-	}
+	c.ConfirmMove()
 	c.Resume()
 	createFiles(t, c, "b", "second")
 
 	voter.Kill()
 	voter.RestoreDisk(abandonedDisk)
 	voter.Start()
-	failovertest.WaitForProblem(c, "the sequencers have lost commits: they end at position 2, and sequencer-3 has seen")
-	c.Stop()
-	declareRestore(t, c)
-	voter.Wipe()
-	c.Resume()
-	requireHistory(t, c, "first", "second")
+	waitUntilRefused(t, voter)
+	createFiles(t, c, "c", "third")
+	requireHistory(t, c, "first", "second", "third")
 }

@@ -2,7 +2,6 @@ package histories
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -36,14 +35,16 @@ func restoreDisks(c *testcluster.Cluster, copies map[string]string) {
 	}
 }
 
-// declareRestore follows docs/backup.md on a stopped cluster.
-func declareRestore(t *testing.T, c *testcluster.Cluster) {
+// startRestore runs `cluster restore-copies` on a stopped cluster, starts it, and runs the command that the status may print.
+func startRestore(c *testcluster.Cluster) (lastPosition uint64, isNamed bool) {
+	c.RestoreCopies()
+	failovertest.StartNodes(c.Nodes)
+	lastPosition, isNamed = c.FinishRestore()
 	for _, node := range c.Nodes {
-		file, err := os.OpenFile(filepath.Join(node.DataDirectory, "node.witness"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		require.NoError(t, err)
-		_, err = file.WriteString("\n")
-		require.NoError(t, errors.Join(err, file.Close()))
+		node.Stop()
 	}
+	c.Resume()
+	return lastPosition, isNamed
 }
 
 func createFiles(t *testing.T, c *testcluster.Cluster, agentName string, paths ...string) {
@@ -100,7 +101,9 @@ func TestRestoredCopyBeginsANewHistory(t *testing.T) {
 		createFiles(t, c, "b", "lost")
 		c.Stop()
 		restoreDisks(c, copies)
+		drawnID := c.RestoreCopies()
 		c.Resume()
+		require.Equal(t, drawnID, c.Dial().GetHistoryID())
 		createFiles(t, c, "b", path)
 		requireHistory(t, c, "first", path)
 		require.Contains(t, c.Run("tag"), "kept")
@@ -140,7 +143,9 @@ func TestCopiesOfDifferentMomentsRestoreACommonPrefix(t *testing.T) {
 			c.Stop()
 			restoreDisks(c, copyDisks(c.Nodes))
 			restoreDisks(c, earlierCopies)
-			c.Resume()
+			lastPosition, isNamed := startRestore(c)
+			require.True(t, isNamed)
+			require.EqualValues(t, 1, lastPosition)
 			createFiles(t, c, "a", "second")
 			createFiles(t, c, "b", "third")
 			requireHistory(t, c, "first", "second", "third")
@@ -150,7 +155,7 @@ func TestCopiesOfDifferentMomentsRestoreACommonPrefix(t *testing.T) {
 	}
 }
 
-func TestNodesThatMissedARestoreServeNothingOfTheLostPart(t *testing.T) {
+func TestNodesThatMissedARestoreAreRefusedUntilTheyGetItsID(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	createFiles(t, c, "a", "first")
@@ -162,6 +167,7 @@ func TestNodesThatMissedARestoreServeNothingOfTheLostPart(t *testing.T) {
 	lateNodes := failovertest.GetNodes(c, "indexer-2", "logserver-3")
 	lateCopies := copyDisks(lateNodes)
 	restoreDisks(c, copies)
+	historyID := c.RestoreCopies()
 	c.Resume()
 	createFiles(t, c, "b", "second")
 	for _, node := range lateNodes {
@@ -169,11 +175,23 @@ func TestNodesThatMissedARestoreServeNothingOfTheLostPart(t *testing.T) {
 	}
 	restoreDisks(c, lateCopies)
 	failovertest.StartNodes(lateNodes)
+	for _, node := range lateNodes {
+		waitUntilRefused(t, node)
+		node.Kill()
+		c.Run("cluster", "restore-copies", "--data-dir", node.DataDirectory, "--history", historyID)
+		node.Start()
+	}
 	c.WaitUntilHealthy()
 	c.GetNode("indexer-1").Kill()
 	c.GetNode("logserver-1").Kill()
 	createFiles(t, c, "c", "third")
 	requireHistory(t, c, "first", "second", "third")
+}
+
+func waitUntilRefused(t *testing.T, node *testcluster.Node) {
+	t.Helper()
+	failovertest.WaitForResponse(t, http.MethodGet, "http://"+node.Address+"/readyz", "", http.StatusServiceUnavailable,
+		"the other members hold another")
 }
 
 func TestRestoreKeepsTokensAndLaterRevocations(t *testing.T) {
@@ -187,6 +205,7 @@ func TestRestoreKeepsTokensAndLaterRevocations(t *testing.T) {
 	c.Run("token", "revoke", strings.Split(revoked, ":")[1])
 	c.Stop()
 	restoreDisks(c, copies)
+	c.RestoreCopies()
 	c.Resume()
 
 	// The view has adopted the record, for the hosts that lack it.
@@ -228,19 +247,19 @@ func TestMovedDirectoriesKeepTheHistory(t *testing.T) {
 	historyID := c.Dial().GetHistoryID()
 	c.WaitUntilHealthy()
 	c.Stop()
-	restoreDisks(c, copyDisks(c.ListNodes(cluster.Sequencer)))
+	restoreDisks(c, copyDisks(failovertest.GetNodes(c, "sequencer-1", "logserver-1", "gateway-1"))) // a minority needs no command
 	c.Resume()
 	createFiles(t, c, "a", "second")
 
 	c.Stop()
 	restoreDisks(c, copyDisks(c.Nodes))
-	failovertest.DeclareMove(t, c)
+	c.ConfirmMove()
 	c.Resume()
 	requireHistory(t, c, "first", "second")
 	require.Equal(t, historyID, c.Dial().GetHistoryID())
 }
 
-func TestSoleVoterOnAnOldDiskStopsTheClusterUntilARestoreIsDeclared(t *testing.T) {
+func TestSoleVoterOnAnOldDiskStopsTheClusterUntilARestore(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--sequencers", "1")
 	createFiles(t, c, "a", "first")
@@ -265,8 +284,9 @@ func TestSoleVoterOnAnOldDiskStopsTheClusterUntilARestoreIsDeclared(t *testing.T
 	waitUntilEveryNodeRefuses(t, c)
 
 	c.KillAll()
-	declareRestore(t, c)
-	c.Resume()
+	lastPosition, isNamed := startRestore(c)
+	require.True(t, isNamed)
+	require.EqualValues(t, 1, lastPosition)
 	createFiles(t, c, "c", "second")
 	requireHistory(t, c, "first", "second")
 	require.NotEqual(t, historyID, c.Dial().GetHistoryID())
@@ -322,6 +342,7 @@ func TestSoleVoterThatLosesItsLastCutInAFullStopReassignsNoPosition(t *testing.T
 			c.Stop()
 			if fault == "old disk" {
 				voter.RestoreDisk(oldDisk)
+				c.ConfirmMove()
 			} else {
 				flipBitInLastFrame(t, voter)
 			}
@@ -346,8 +367,9 @@ func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
 
 	// The other nodes have a newer view than the voter.
 	c.Stop()
-	declareRestore(t, c)
+	c.RestoreCopies()
 	failovertest.StartNodes(c.Nodes)
+	c.FinishRestore()
 	failovertest.OpenHTTPAgent(t, c.Servers[0], "a").SaveAndRead(c.Servers[0])
 	require.NotContains(t, failovertest.WaitForResponse(t, http.MethodGet, c.Servers[0]+"/v1/cluster", "", http.StatusOK, ""), "gateway-9")
 }
@@ -388,21 +410,36 @@ func TestOverrideOnALaggingVoterStopsTheClusterUntilTheCurrentDiskReturns(t *tes
 	requireHistory(t, c, "first", "second", "third")
 }
 
-func TestVotersOnCopiesWaitForEveryMember(t *testing.T) {
+func TestVotersOnCopiesAreRefusedWithCommandsThatSucceed(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
-	createFiles(t, c, "a", "first")
-	c.WaitUntilHealthy()
-	c.Stop()
-	restoreDisks(c, copyDisks(failovertest.GetNodes(c, "sequencer-1", "sequencer-2")))
-	absent := c.GetNode("indexer-2")
-	failovertest.StartNodes(slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node == absent }))
-	failovertest.WaitForProblem(c, "it waits for indexer-2, which may have seen later commits")
-	statusCode, body, err := failovertest.SendRequest(t, http.MethodPost, c.Servers[0]+"/v1/agents/b/open?timeout=1s", "")
-	require.NoError(t, err)
-	require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
-	absent.Start()
-	c.WaitUntilHealthy()
-	createFiles(t, c, "c", "second")
-	requireHistory(t, c, "first", "second")
+	for command, keepsHistoryID := range map[string]bool{"restore-copies": false, "confirm-move": true} {
+		t.Run(command, func(t *testing.T) {
+			t.Parallel()
+			c := testcluster.Start(t)
+			createFiles(t, c, "a", "first")
+			historyID := c.Dial().GetHistoryID()
+			c.WaitUntilHealthy()
+			c.Stop()
+			restoreDisks(c, copyDisks(failovertest.GetNodes(c, "sequencer-1", "sequencer-2")))
+			refusal := c.Invoke(testcluster.Invocation{Arguments: []string{"dev", "--data-dir", c.Directory, "--listen", c.Host + ":0"}})
+			require.NotZero(t, refusal.ExitCode)
+			require.Contains(t, refusal.Stderr, fmt.Sprintf("`cutlog cluster %s --data-dir %q`", command, c.Directory))
+
+			failovertest.StartNodes(c.Nodes)
+			failovertest.WaitForProblem(c, "`cutlog cluster "+command+"`")
+			statusCode, body, err := failovertest.SendRequest(t, http.MethodPost, c.Servers[0]+"/v1/agents/b/open?timeout=1s", "")
+			require.NoError(t, err)
+			require.Equal(t, http.StatusServiceUnavailable, statusCode, body)
+			arguments := []string{"cluster", command, "--data-dir", c.Directory}
+			require.Contains(t, c.Invoke(testcluster.Invocation{Arguments: arguments}).Stderr, "stop every node first")
+			for _, node := range c.Nodes {
+				node.Stop()
+			}
+			c.Run(arguments...)
+			c.Resume()
+			createFiles(t, c, "c", "second")
+			requireHistory(t, c, "first", "second")
+			require.Equal(t, keepsHistoryID, historyID == c.Dial().GetHistoryID())
+		})
+	}
 }

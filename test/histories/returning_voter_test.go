@@ -3,8 +3,12 @@ package histories
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
@@ -21,7 +25,9 @@ func TestRaftStateOfAReturningVoterIsEvidenceOfLostCommits(t *testing.T) {
 
 	// A power loss takes the unflushed evidence: the witness files, and the positions of the indexers and resolvers.
 	c.KillAll()
-	failovertest.DeclareMove(t, c)
+	for _, node := range c.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "node.witness")))
+	}
 	for _, node := range slices.Concat(c.ListNodes(cluster.Indexer), c.ListNodes(cluster.Resolver), []*testcluster.Node{emptied}) {
 		node.Wipe()
 	}

@@ -131,20 +131,22 @@ func checkHTTPClientsAreRefused(t *testing.T, c *testcluster.Cluster, historyID 
 	})
 }
 
-// A copy starts another history, which the copied archive does not name.
-func TestCopyOfADevDirectoryWritesToNoArchive(t *testing.T) {
+func TestRestoredCopyOfADevDirectoryContinuesOnlyItsOwnArchive(t *testing.T) {
 	t.Parallel()
 	original := testcluster.Start(t, "--archive", archive.DevURL)
 	original.Run("put", "common", os.DevNull)
 	original.Run("backup")
 	original.Stop()
-	copied := testcluster.StartFromFiles(t, os.DirFS(original.Directory))
+	copied := testcluster.CopyFiles(t, os.DirFS(original.Directory))
+	requireFailure(t, runFailingDev(t, copied.Directory), "cutlog cluster restore-copies")
+	copied.RestoreCopies()
+	copied.Resume()
 	original.Resume()
 	original.Run("put", "original", os.DevNull)
 	copied.Run("put", "copied", os.DevNull)
 	original.Run("backup")
-	require.NotZero(t, copied.Invoke(testcluster.Invocation{Arguments: []string{"backup", "--timeout", "2s"}}).ExitCode)
-	for c, expected := range map[*testcluster.Cluster]string{original: "common\noriginal\n", copied: "common\n"} {
+	copied.Run("backup")
+	for c, expected := range map[*testcluster.Cluster]string{original: "common\noriginal\n", copied: "common\ncopied\n"} {
 		c.Stop()
 		require.Equal(t, expected, testcluster.Restore(t, c.GetArchiveURL(), "--archive", archive.DevURL).Run("ls"))
 	}
@@ -178,6 +180,8 @@ func TestMistakenArchivesAreRefused(t *testing.T) {
 	requireFailure(t, runFailingDev(t, owner.Directory, "--archive", "none"), "the cluster has an archive")
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(owner.Directory)))
 	requireFailure(t, runFailingDev(t, copyDirectory), "two clusters cannot share the archive")
+	requireFailure(t, owner.Invoke(testcluster.Invocation{Arguments: []string{"cluster", "restore-copies", "--data-dir", copyDirectory}}),
+		"cutlog cluster bootstrap --restore "+archiveURL)
 }
 
 func TestUnusableServicesAreRefusedBeforeAnythingDependsOnThem(t *testing.T) {

@@ -178,16 +178,17 @@ func extractBackup(t *testing.T, name string) (*deployment, backupManifest) {
 func TestReleasedHostByHostBackupIsRestored(t *testing.T) {
 	t.Parallel()
 	d, manifest := extractBackup(t, "ce48c43-backup")
+	historyID := strings.TrimSpace(d.run("cluster", "restore-copies", "--data-dir", manifest.Hosts[0]))
+	for _, host := range manifest.Hosts[1:] {
+		d.run("cluster", "restore-copies", "--data-dir", host, "--history", historyID)
+	}
 	for _, host := range manifest.Hosts {
-		directories, err := filepath.Glob(filepath.Join(d.directory, host, "*-[0-9]*"))
-		require.NoError(t, err)
-		for _, directory := range directories {
-			declareRestore(t, directory)
-		}
 		d.startHost(host)
 	}
+	testcluster.FinishRestore(t, func(arguments ...string) testcluster.Result { return d.invoke("", "", arguments...) })
 	d.waitUntilHealthy()
-	require.NotEqual(t, manifest.HistoryID, d.getHistoryID(manifest.Hosts[0]))
+	require.NotEqual(t, manifest.HistoryID, historyID)
+	require.Equal(t, historyID, d.getHistoryID(manifest.Hosts[0]))
 	require.NotEmpty(t, manifest.Outputs)
 	for command, expected := range manifest.Outputs {
 		require.Equal(t, expected, d.run(strings.Fields(command)...), command)

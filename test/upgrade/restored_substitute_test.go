@@ -14,14 +14,12 @@ func startRestoredCluster(t *testing.T) *testcluster.Cluster {
 	c := testcluster.StartFromArchive(t, formatArchivePath("85212ec"))
 	head := readHead(t, c)
 	c.Stop()
-	for _, member := range c.Nodes {
-		restoreCopy(t, member)
-	}
+	c.RestoreCopies()
 	for _, member := range c.Nodes {
 		member.Start()
 	}
+	c.FinishRestore()
 	for _, member := range c.Nodes {
-		waitUntilRestored(t, member)
 		waitUntilReady(t, member)
 	}
 	require.Equal(t, head, readHead(t, c))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,24 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
-
-// restoreCopy replaces the directory of a stopped member with a copy, and declares the restore.
-func restoreCopy(t *testing.T, member *testcluster.Node) {
-	member.RestoreDisk(member.CopyDisk())
-	declareRestore(t, member.DataDirectory)
-}
-
-func declareRestore(t *testing.T, nodeDirectory string) {
-	file, err := os.OpenFile(filepath.Join(nodeDirectory, "node.witness"), os.O_WRONLY|os.O_APPEND, 0)
-	require.NoError(t, err)
-	_, err = file.WriteString("\n")
-	require.NoError(t, errors.Join(err, file.Close()))
-}
 
 func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 	t.Parallel()
@@ -42,12 +26,11 @@ func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 		previousHistoryID := c.Connect(c.Token).Views.Get().HistoryID
 		stopCluster()
 		stopCluster = c.KillAll
-		for _, member := range c.Nodes {
-			restoreCopy(t, member)
-		}
+		c.RestoreCopies()
 		for _, member := range c.Nodes {
 			member.Start()
 		}
+		c.FinishRestore()
 		for _, member := range c.Nodes {
 			waitUntilReady(t, member)
 		}
@@ -64,23 +47,6 @@ func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 	}
 }
 
-// waitUntilRestored waits for the restart with which member joins a restored history.
-func waitUntilRestored(t *testing.T, member *testcluster.Node) {
-	testcluster.WaitUntil(t, func() error {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+member.Address+"/readyz", nil)
-		require.NoError(t, err)
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			return err
-		}
-		response.Body.Close()
-		if historyID := response.Header.Get(transport.HistoryHeader); historyID == cluster.GetHistoryRoot(historyID) {
-			return fmt.Errorf("%s has history ID %q, expected a restored one", member.Name, historyID)
-		}
-		return nil
-	})
-}
-
 // restoreWithoutLastResolver restores c with every other derived node empty. It returns the last one, for which they then wait.
 func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
 	resolvers := c.Connect(c.Token).Views.Get().ListResolvers()
@@ -89,8 +55,9 @@ func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testclust
 		return member.GetID() == resolvers[len(resolvers)-1]
 	})]
 	c.Stop()
+	c.RestoreCopies()
 	for _, member := range c.Nodes {
-		if restoreCopy(t, member); member != holder && slices.Contains(derivedNodes, member) {
+		if member != holder && slices.Contains(derivedNodes, member) {
 			member.Wipe()
 		}
 	}
@@ -99,11 +66,7 @@ func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testclust
 			member.Start()
 		}
 	}
-	for _, member := range c.Nodes {
-		if member != holder {
-			waitUntilRestored(t, member)
-		}
-	}
+	c.FinishRestore(holder.Name)
 	testcluster.WaitUntil(t, func() error { // the connections of c have the history ID from before the restore
 		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
 		if !strings.Contains(status.Stdout, "position 1 waits for the resolver history of "+holder.Name+",") {

@@ -53,7 +53,6 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 	}
 	views := cluster.NewNodeViewHolder(file.GetView())
 	node.RestoreViews(options.DataDirectory, views)
-	startNodes(views.Get()) // before a poll returns a view with removals that a restore discards
 	for {
 		successor := followHistory(ctx, views, file.GetView(), tlsConfig, logger, startNodes)
 		if successor == nil {

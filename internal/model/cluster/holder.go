@@ -8,10 +8,6 @@ import (
 
 // ViewHolder holds the newest view that a process knows. It is safe for concurrent use.
 type ViewHolder struct {
-	// AcceptRestoredView decides on a newer view whose history has the same root and another ID. If it is nil, as for a client, the
-	// holder keeps its history. It is set before the holder is shared, and must neither block nor update the holder.
-	AcceptRestoredView func(*View) bool
-
 	view    atomic.Pointer[View]
 	mutex   sync.Mutex
 	changed chan struct{}
@@ -25,7 +21,7 @@ type ViewHolder struct {
 // cluster file, so that an operator can change one by editing that file.
 func NewNodeViewHolder(clusterFile *View) *ViewHolder {
 	holder := NewViewHolder(clusterFile)
-	holder.clusterFile, holder.AcceptRestoredView = clusterFile, func(*View) bool { return true }
+	holder.clusterFile = clusterFile
 	return holder
 }
 
@@ -80,8 +76,8 @@ func (h *ViewHolder) WaitForOtherHistoryID(ctx context.Context, knownID string) 
 	}
 }
 
-// Offer is Update for the view of another node, which may be left from an earlier bootstrap or an abandoned restore.
-// A holder takes a history ID, its first or that of a restore, only once a majority of that view's voters have offered it.
+// Offer is Update for the view of another node, which may be left from another history.
+// A holder takes its history ID only once a majority of that view's voters have offered it, and never takes another.
 func (h *ViewHolder) Offer(source NodeID, view *View) {
 	if h.recordOffer(source, view) || view.HistoryID != "" && view.HistoryID == h.Get().HistoryID {
 		h.Update(view)
@@ -112,9 +108,7 @@ func (h *ViewHolder) Update(view *View) {
 	current := h.view.Load()
 	isNewer := view.HistoryID == current.HistoryID && view.Version > current.Version
 	addsHistoryID := current.HistoryID == "" && view.HistoryID != "" && view.Version >= current.Version
-	isRestored := view.HistoryID != current.HistoryID && HaveSameRoot(view.HistoryID, current.HistoryID) &&
-		view.Version > current.Version && h.AcceptRestoredView != nil && h.AcceptRestoredView(view)
-	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID || isRestored) && !current.PredatesBootstrap(view) {
+	if view.ClusterID == current.ClusterID && (isNewer || addsHistoryID) && !current.PredatesBootstrap(view) {
 		if h.clusterFile != nil {
 			view = overrideAddresses(view, h.clusterFile.Nodes)
 		}

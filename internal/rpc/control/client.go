@@ -117,6 +117,12 @@ func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) err
 	return err
 }
 
+// FinishRestore lets a pending restore drop every change after lastPosition.
+func (c *Client) FinishRestore(ctx context.Context, lastPosition uint64) error {
+	_, err := callLeader(ctx, c, protocol.FinishRestore, &protocol.ControlRequest{Position: lastPosition})
+	return err
+}
+
 // FetchCommittedView updates the dialer's view with a linearizable read. It needs a node's rights.
 func (c *Client) FetchCommittedView(ctx context.Context) error {
 	_, err := c.FetchCommittedHead(ctx)

@@ -219,8 +219,7 @@ func (d *Dialer) newHTTPRequest(ctx context.Context, baseURL string, request Req
 func (d *Dialer) newNodeRequest(ctx context.Context, id cluster.NodeID, request Request) (*http.Request, error) {
 	view := d.Views.Get()
 	node, found := view.FindNode(id)
-	// A copy may have the removal from a later copy of the same backup, and the restore needs that node's records.
-	if !found || node.Removed && (d.IsUnconfirmedCopy == nil || !d.IsUnconfirmedCopy()) {
+	if !found || node.Removed {
 		d.RefreshView()
 		return nil, apierror.New(apierror.Unavailable, "node %d is not a member in version %d of the cluster view", id, view.Version)
 	}

@@ -83,7 +83,7 @@ func (d *Dialer) fetchBoot(ctx context.Context, node cluster.NodeID, timeout tim
 	if err != nil {
 		return "", err
 	}
-	request.Header.Del(HistoryHeader) // the two nodes may be on either side of a restore
+	request.Header.Del(HistoryHeader) // only one of the two nodes may have a history ID
 	response, err := d.roundTripAnyPort(request)
 	if err != nil {
 		return "", err

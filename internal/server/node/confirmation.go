@@ -29,7 +29,7 @@ const (
 // None returns stored content. checkStreamAccess limits a stream to recoveryCalls.
 var (
 	recoveryPaths = []string{transport.ViewPath, "/v1/status", "/metrics", "/readyz", transport.StreamPath}
-	recoveryCalls = []protocol.CallID{protocol.GetView.ID, protocol.GetStatus.ID, protocol.OverrideGate.ID}
+	recoveryCalls = []protocol.CallID{protocol.GetView.ID, protocol.GetStatus.ID, protocol.OverrideGate.ID, protocol.FinishRestore.ID}
 )
 
 // confirmation tracks the evidence that the view is current. A starting node has none: its disk may
@@ -84,6 +84,9 @@ func (p *process) describeUnconfirmedView() string {
 	}
 	if p.heartbeats.Witness.IsHistoryLost() {
 		return lostHistoryDetail
+	}
+	if p.GetOrigin() == protocol.OriginCopy {
+		return unconfirmedCopyDetail
 	}
 	if p.polled.Err() != nil {
 		return "it has not confirmed its view of the cluster since it started: it waits for a sequencer leader"

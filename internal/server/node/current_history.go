@@ -27,11 +27,11 @@ func dialCurrentHistory(ctx context.Context, clusterFile, known *cluster.View, t
 	return dialer
 }
 
-// FindSuccessorHistory returns the cluster's view if the cluster was bootstrapped again after known, and otherwise nil.
+// FindSuccessorHistory returns the cluster's view if the cluster was bootstrapped or restored after known, and otherwise nil.
 func FindSuccessorHistory(ctx context.Context, clusterFile, known *cluster.View, tlsConfig *tls.Config) *cluster.View {
 	dialer := dialCurrentHistory(ctx, clusterFile, known, tlsConfig)
 	defer dialer.Close()
-	if view := dialer.Views.Get(); view.HistoryID != "" && known.HistoryID != "" && !cluster.HaveSameRoot(view.HistoryID, known.HistoryID) {
+	if view := dialer.Views.Get(); view.HistoryID != "" && known.HistoryID != "" && view.HistoryID != known.HistoryID {
 		return view
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const movedNamePrefix = "node.moved-"
@@ -27,7 +26,7 @@ func (p *process) getMovedPath(id cluster.NodeID, address string) string {
 // The next write of the state file flushes the directory.
 func (p *process) restoreFormerAddresses(saved *cluster.View) error {
 	names, err := p.FS.List(p.DataDirectory)
-	if p.Origin == protocol.OriginCopy { // the original cluster may still listen at the addresses in a copy
+	if p.heartbeats.Witness.GetRecord().isCopied() { // the original cluster may still listen at the addresses in a copy
 		for _, name := range names {
 			if strings.HasPrefix(name, movedNamePrefix) {
 				err = errors.Join(err, p.FS.Remove(filepath.Join(p.DataDirectory, name)))

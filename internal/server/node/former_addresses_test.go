@@ -19,7 +19,8 @@ func TestCopiedDirectoryKeepsNoFormerAddresses(t *testing.T) {
 	edited.Nodes[1].Address = "127.0.0.1:3"
 	for origin, expectedCount := range map[protocol.DirectoryOrigin]int{protocol.OriginInPlace: 2, protocol.OriginCopy: 0} {
 		p := &process{options: Options{ClusterFile: edited}}
-		p.Self, p.Origin, p.FS, p.DataDirectory = saved.Nodes[0], origin, vfs.Default, t.TempDir()
+		p.Self, p.FS, p.DataDirectory = saved.Nodes[0], vfs.Default, t.TempDir()
+		p.heartbeats.Witness.SetRecord(WitnessRecord{Origin: origin})
 		p.Views = cluster.NewNodeViewHolder(edited)
 		p.ClientDialer = transport.NewDialer(p.Views, 0, nil)
 		require.NoError(t, os.WriteFile(p.getMovedPath(2, "127.0.0.1:4"), nil, 0o600))

@@ -19,6 +19,8 @@ type Heartbeats struct {
 
 	mutex  sync.Mutex
 	counts map[cluster.NodeID]uint32
+	// senders are the nodes from which this boot has a message.
+	senders map[cluster.NodeID]bool
 	// reported is the state in the last heartbeat, and skippedCount the number of calls to Send since then.
 	reported     urgentState
 	skippedCount int
@@ -34,9 +36,9 @@ type urgentState struct {
 // Send is called at each HeartbeatInterval. It sends a heartbeat to each sequencer of view
 // once in the view's control stride, and whenever the urgentState has changed.
 func (h *Heartbeats) Send(sender protocol.Sender, view *cluster.View, boot protocol.BootID, health cluster.Health) {
-	// A status without problems must not precede the new history ID of a restore.
-	if health.Ready && h.Witness.GetRecord().Origin == protocol.OriginCopy {
-		health.Ready, health.Detail = false, "its data directory is a copy, and it waits for a sequencer leader to confirm its history"
+	// A status without problems must not precede a leader's confirmation of a copy, or the commit of a restore.
+	if health.Ready && h.Witness.GetRecord().isCopied() {
+		health.Ready, health.Detail = false, unconfirmedCopyDetail
 	}
 	if !h.advanceStride(view.ComputeControlStride(), urgentState{boot, view.Version, health.Ready, health.Stopping, health.DiskFull}) {
 		return
@@ -89,6 +91,16 @@ func (h *Heartbeats) RecordMessage(sender cluster.NodeID) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	delete(h.counts, sender)
+	if h.senders == nil {
+		h.senders = map[cluster.NodeID]bool{}
+	}
+	h.senders[sender] = true
+}
+
+func (h *Heartbeats) hasReceivedFrom(sender cluster.NodeID) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.senders[sender]
 }
 
 // AreAcknowledged reports whether a majority of the voters of view respond. If not, view may be outdated.

@@ -17,17 +17,19 @@ import (
 )
 
 const (
-	supersededRemedy  = "if the cluster was bootstrapped again, stop the node and empty that directory"
-	lostHistoryDetail = `the sequencers have lost commits; see "Lost commits" in docs/backup.md`
+	supersededRemedy = "if the cluster was bootstrapped again or restored, stop the node and empty that directory; " +
+		"for a copy from the restored backup, run `cutlog cluster restore-copies --history ID` with the others' ID instead"
+	unconfirmedCopyDetail = "its data directory is a copy, and it waits for a sequencer leader to confirm its history"
+	lostHistoryDetail     = `the sequencers have lost commits; see "Lost commits" in docs/backup.md`
 )
 
 // probePaths describe the process, and hold nothing of a history.
 var probePaths = []string{"/healthz", "/readyz", "/metrics"}
 
 // isHistoryVerified reports whether the cluster has the node's history ID, as far as the node has heard since it started.
-// The ID on its disk may be that of an earlier bootstrap.
+// The ID on its disk may be that of an earlier bootstrap. In a copy it is the original's, whose nodes would serve this node's clients.
 func (p *process) isHistoryVerified() bool {
-	return p.polled.Err() != nil && p.Views.Get().HistoryID != "" && !p.isSuperseded.Load() && !p.heartbeats.Witness.IsHistoryLost()
+	return p.polled.Err() != nil && p.Views.Get().HistoryID != "" && !p.isSuperseded.Load() && p.heartbeats.Witness.MayServeClients()
 }
 
 func (p *process) newUnverifiedError() error {
@@ -67,13 +69,8 @@ func (p *process) checkHistory(request *http.Request) error {
 	}
 	isVerified, actual := p.isHistoryVerified(), p.Views.Get().HistoryID
 	isMismatch := expected != "" && actual != "" && expected != actual
-	if isMismatch && (transport.IsNodeStream(request) || path == transport.PeerViewPath) {
-		if cluster.HaveSameRoot(expected, actual) {
-			return nil // one of the two nodes has yet to join a restored history
-		}
-		if transport.IsNodeStream(request) {
-			wakeup.Notify(p.foreignNodeSeen)
-		}
+	if isMismatch && transport.IsNodeStream(request) {
+		wakeup.Notify(p.foreignNodeSeen)
 	}
 	// The view and the status tell an operator why the cluster has not formed.
 	needsData := isPublicRoute && path != transport.ViewPath && path != "/v1/status"
@@ -165,4 +162,15 @@ func (p *process) pollHistory(ctx context.Context) transport.ViewPoll {
 		}
 	}
 	return poll
+}
+
+func (p *process) handleVerdict(verdict *protocol.HistoryVerdict) {
+	witness := &p.heartbeats.Witness
+	wasLost := witness.IsHistoryLost()
+	witness.HandleVerdict(p.Boot, verdict)
+	wakeup.Notify(p.witnessChanged)
+	if witness.IsHistoryLost() && !wasLost {
+		p.Logger.Error("refusing all clients", "cause", lostHistoryDetail)
+		p.listener.closeConnections()
+	}
 }

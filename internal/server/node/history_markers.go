@@ -29,13 +29,6 @@ func isAbsentStore(marked string, err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || marked != "." && disk.IsDamageError(err)
 }
 
-func hasStore(directory string) bool {
-	return slices.ContainsFunc(markedDirectories, func(marked string) bool {
-		_, err := os.Lstat(filepath.Join(directory, marked))
-		return marked != "." && !errors.Is(err, fs.ErrNotExist)
-	})
-}
-
 func listHistoryMarkers(directory string) (markers []historyMarker, _ error) {
 	for _, marked := range markedDirectories {
 		entries, err := os.ReadDir(filepath.Join(directory, marked))

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -112,112 +111,33 @@ func (p *process) saveState(view *cluster.View) error {
 	if err := p.checkDirectory(); err != nil { // the markers bypass p.FS
 		return err
 	}
-	// A restored history replaces the ID. At no step do two files name different ones.
-	if p.savedHistoryID != "" && p.savedHistoryID != view.HistoryID {
-		if err := removeHistoryMarkers(p.FS, p.DataDirectory); err != nil {
-			return err
-		}
-		if err := p.writeStateFile(view); err != nil {
-			return err
-		}
-	}
-	p.savedHistoryID = view.HistoryID
 	if err := saveHistoryID(p.FS, p.DataDirectory, view.HistoryID); err != nil {
 		return err
 	}
-	return p.writeStateFile(view)
-}
-
-func (p *process) writeStateFile(view *cluster.View) error {
 	return disk.ReplaceFile(p.FS, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{p.Self.ID, *view}))
 }
 
-// hasDiscardableRemoval reports whether view removes the node id, and a restore from earlier copies of the sequencers would undo that.
-// A sequencer obeys its removal at once, because its successors' copies may be the ones that restore.
-func hasDiscardableRemoval(view *cluster.View, id cluster.NodeID) bool {
-	member, _ := view.FindNode(id)
-	return member.Removed && member.Role != cluster.Sequencer
-}
-
-// awaitRemovalConfirmation returns false if ctx ends first. A node on a copy may have view from a later copy of the same
-// backup, and be a member of the history that the restore begins.
-func (p *process) awaitRemovalConfirmation(ctx context.Context, view *cluster.View) bool {
-	if !hasDiscardableRemoval(view, p.Self.ID) || !p.Dialer.IsUnconfirmedCopy() {
-		return true
-	}
-	for !p.Dialer.PollViews(ctx).IsConfirmed {
-		if !retry.Sleep(ctx, leaderViewTimeout) {
-			return false
-		}
-	}
-	return ctx.Err() == nil
-}
-
-// hasUnconfirmedSiblingRemoval reports whether this node is a copy, and view newly removes a node of its host. A restore may
-// discard that removal, but the supervisor starts no node that a saved view of the host removes.
-func (p *process) hasUnconfirmedSiblingRemoval(view *cluster.View) bool {
-	if hasDiscardableRemoval(view, p.Self.ID) {
-		return false // awaitRemovalConfirmation has confirmed view
-	}
-	if !p.Dialer.IsUnconfirmedCopy() || p.confirmed.Err() != nil {
-		return false
-	}
-	saved, _ := loadState(p.DataDirectory) // an unreadable state is replaced
-	if saved == nil || saved.View.HistoryID != view.HistoryID {
-		return false
-	}
-	return slices.ContainsFunc(saved.View.Nodes, func(member cluster.Node) bool {
-		return !member.Removed && hasDiscardableRemoval(view, member.ID) && cluster.IsSameHost(member.Host, p.Self.Host)
-	})
-}
-
-// awaitViewConfirmation returns false if view is replaced, or ctx ends, first.
-func (p *process) awaitViewConfirmation(ctx context.Context, view *cluster.View) bool {
-	if current, changed := p.Views.Watch(); current == view {
-		select {
-		case <-p.confirmed.Done():
-			return true
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
-	return false
-}
-
 func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) {
-	historyID := p.savedHistoryID
 	p.Views.Follow(ctx, func(view *cluster.View) {
-		if historyID != "" && historyID != view.HistoryID {
-			p.listener.closeConnections() // their handshakes named the history before the restore
-		}
-		historyID = view.HistoryID
 		err := cluster.CheckClusterVersion(view.ClusterVersion)
 		if err != nil {
 			stop(err)
 			return
 		}
-		if !p.awaitRemovalConfirmation(ctx, view) {
-			return
-		}
-		saveView := func() {
+		self, _ := view.FindNode(p.Self.ID)
+		// A pending restore may discard the removal. The supervisor then starts the node again.
+		if view.Version > 0 && (!self.Removed || !view.IsRestorePending) {
 			if err = p.saveState(view); err != nil {
 				p.Logger.Warn("cannot save the cluster view", "error", err)
 			}
-		}
-		isSaveDeferred := p.hasUnconfirmedSiblingRemoval(view)
-		if view.Version > 0 && !isSaveDeferred {
-			saveView()
 		}
 		if credentials := p.options.Credentials; credentials != nil {
 			if err := auth.RecordRevocations(credentials.Directory, view.RevokedTokens); err != nil {
 				p.Logger.Warn("cannot record the revoked tokens with the host's credentials", "error", err)
 			}
 		}
-		if self, _ := view.FindNode(p.Self.ID); self.Removed {
+		if self.Removed {
 			stop(ErrRemoved)
-		}
-		if isSaveDeferred && p.awaitViewConfirmation(ctx, view) {
-			saveView()
 		}
 		for disk.IsFullError(err) && p.Views.Get() == view {
 			if time.Sleep(diskSampleInterval); ctx.Err() != nil {

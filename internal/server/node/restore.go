@@ -1,8 +1,9 @@
 package node
 
 import (
-	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,96 +13,144 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
-	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
-
-// ErrRestored ends a boot, and restarts the process, once the data directory has dropped what a restored history lacks.
-var ErrRestored = errors.New("the cluster was restored from a copy")
 
 const resolverDirectory = "resolver"
 
 // RetainedHistoryDirectory has a resolver's history from before a restore, until the resolver has rebuilt as many positions.
 const RetainedHistoryDirectory = "resolver.retained"
 
-// derivedFiles may hold positions that a restored history lacks. They are recomputed from the logs and the cuts.
-var derivedFiles = []string{resolverDirectory, "slots", witnessFileName}
+// derivedStores may hold positions that a restored history lacks. They are recomputed from the logs and the cuts.
+var derivedStores = []string{resolverDirectory, "slots"}
 
-// acceptRestoredView implements cluster.ViewHolder.AcceptRestoredView. Only a sequencer continues, because its Raft log may.
-func (p *process) acceptRestoredView(view *cluster.View) bool {
-	if p.Self.Role == cluster.Sequencer {
-		if isRestoreOfAnotherSoleVoter(p.Self.ID, p.Views.Get(), view) {
-			return false
-		}
-		p.heartbeats.Witness.SetRecord(WitnessRecord{HistoryID: view.HistoryID})
-		wakeup.Notify(p.witnessChanged)
-		return true
+// StoppedDirectory is the data directory of a node that does not run.
+type StoppedDirectory struct {
+	Path string
+	// HistoryID is empty if the node had none. While IsRestorePending, it is the ID that the restore has drawn.
+	HistoryID string
+	// saved is nil if the state file is missing or damaged.
+	saved   *savedState
+	witness WitnessRecord
+}
+
+// IsNodeDirectory reports whether path has the owner's file or the state file of a node.
+func IsNodeDirectory(path string) bool {
+	owners, _ := fs.Glob(os.DirFS(path), "node.owner-*") // the pattern is valid
+	_, err := os.Lstat(filepath.Join(path, stateFileName))
+	return len(owners) > 0 || err == nil
+}
+
+// InspectDirectory changes nothing.
+func InspectDirectory(path string) (*StoppedDirectory, error) {
+	inspected := &StoppedDirectory{Path: path}
+	var err error
+	if inspected.saved, err = loadState(path); err != nil && !errors.Is(err, errDamagedState) {
+		return nil, err
 	}
-	select {
-	case p.restoredViews <- view:
-	default:
+	if inspected.witness, err = readWitnessFile(path); err != nil {
+		return nil, err
 	}
-	return false
-}
-
-// isRestoreOfAnotherSoleVoter reports whether self votes in current, and one other sequencer is the majority of restored.
-// That sequencer may run on a disk of an abandoned restore, so it must not make the voters discard their Raft state.
-func isRestoreOfAnotherSoleVoter(self cluster.NodeID, current, restored *cluster.View) bool {
-	isVoter := slices.Contains(current.ListVoters(), self) && !slices.Contains(current.JoiningVoters, self)
-	return isVoter && slices.ContainsFunc(restored.ListVoters(), func(voter cluster.NodeID) bool {
-		return voter != self && restored.HasVoterMajority(func(id cluster.NodeID) bool { return id == voter })
-	})
-}
-
-// offerView takes a view that the node source has sent unasked. A copy of the cluster that was restored at other addresses
-// sends its view to the members whose addresses it has kept. Only the sequencers that such a member polls speak for its cluster.
-func (p *process) offerView(source cluster.NodeID, view *cluster.View) {
-	current := p.Views.Get()
-	known, isKnown := current.FindNode(source)
-	offered, _ := view.FindNode(source)
-	if isKnown && known.Address != offered.Address && current.HistoryID != "" && current.HistoryID != view.HistoryID {
-		wakeup.Notify(p.foreignNodeSeen)
-		return
+	if inspected.IsRestorePending() {
+		inspected.HistoryID = inspected.witness.HistoryID
+		return inspected, nil
 	}
-	p.Views.Offer(source, view)
+	inspected.HistoryID, err = loadHistoryID(path)
+	return inspected, err
 }
 
-// restoredError stops a node that must join the history of view.
-type restoredError struct {
-	error
-	view *cluster.View
+// IsCopy reports whether the files are a copy that neither a leader nor an operator has confirmed.
+func (d *StoppedDirectory) IsCopy() bool { return d.witness.Origin == protocol.OriginCopy }
+
+// IsRestorePending reports whether BeginRestore has run, and the node has not seen the restore commit.
+func (d *StoppedDirectory) IsRestorePending() bool {
+	return d.witness.Origin == protocol.OriginRestored
 }
 
-func (p *process) stopOnRestore(ctx context.Context, stop context.CancelCauseFunc) {
-	select {
-	case view := <-p.restoredViews:
-		p.isSuperseded.Store(true)
-		p.listener.closeConnections()
-		stop(restoredError{ErrRestored, view})
-	case <-ctx.Done():
+// GetArchiveURL returns that of the saved view, or "".
+func (d *StoppedDirectory) GetArchiveURL() string {
+	if d.saved == nil {
+		return ""
 	}
+	return d.saved.View.ArchiveURL
 }
 
-// joinRestoredHistory needs a stopped role. After a crash the directory still has its old ID, and the steps repeat.
-func (p *process) joinRestoredHistory(view *cluster.View) error {
-	p.Logger.Warn("joining a restored history", "history_id", view.HistoryID, "previous_history_id", p.savedHistoryID)
-	if view.BootstrapVersion == 0 { // only such a history can have changes without a running hash
-		if err := retainResolverHistory(p.DataDirectory); err != nil {
+// ConfirmMove declares that a copy has the last state of its node.
+func (d *StoppedDirectory) ConfirmMove() error {
+	d.witness.Origin = protocol.OriginInPlace
+	return replaceWitnessFile(d.Path, d.witness)
+}
+
+// HasJoined reports whether the node has seen the history historyID run.
+func (d *StoppedDirectory) HasJoined(historyID string) bool {
+	return d.HistoryID == historyID && !d.IsRestorePending() && d.witness.Origin != protocol.OriginEmpty
+}
+
+// CheckRestore refuses historyID if it was drawn for copies of another history.
+func (d *StoppedDirectory) CheckRestore(historyID string) error {
+	isRedrawn := d.IsRestorePending() && cluster.HaveSameSource(historyID, d.HistoryID)
+	if isRedrawn || d.HistoryID == historyID || cluster.IsRestoreOf(historyID, d.HistoryID) {
+		return nil
+	}
+	return fmt.Errorf("%s holds history %s, but %s restores another; put a copy from the same backup there, or empty that directory",
+		d.Path, d.HistoryID, historyID)
+}
+
+// BeginRestore moves the directory to the history historyID, which CheckRestore has accepted.
+// The witness file comes first: until the markers name its history too, the node refuses to start.
+func (d *StoppedDirectory) BeginRestore(historyID string) error {
+	record := WitnessRecord{HistoryID: historyID, Origin: protocol.OriginRestored}
+	if d.witness.HistoryID == d.HistoryID {
+		record.Progress, record.IsFinal = d.witness.Progress, d.witness.IsFinal
+	}
+	if err := replaceWitnessFile(d.Path, record); err != nil {
+		return err
+	}
+	if err := d.removeDerivedStores(); err != nil {
+		return err
+	}
+	if err := removeHistoryMarkers(vfs.Default, d.Path); err != nil {
+		return err
+	}
+	if err := d.resetSavedView(historyID); err != nil {
+		return err
+	}
+	return saveHistoryID(vfs.Default, d.Path, historyID)
+}
+
+func (d *StoppedDirectory) removeDerivedStores() error {
+	// Only a history from before cluster version 3 can have changes without a running hash.
+	if d.saved != nil && d.saved.View.BootstrapVersion == 0 || d.saved == nil && !d.IsRestorePending() {
+		if err := retainResolverHistory(d.Path); err != nil {
 			return err
 		}
 	}
-	for _, name := range derivedFiles {
-		if err := removeDerivedFile(p.FS, filepath.Join(p.DataDirectory, name)); err != nil {
+	for _, name := range derivedStores {
+		if err := removeDerivedFile(vfs.Default, filepath.Join(d.Path, name)); err != nil {
 			return err
 		}
 	}
-	if err := disk.SyncDirectory(p.FS, p.DataDirectory); err != nil {
+	return disk.SyncDirectory(vfs.Default, d.Path)
+}
+
+// resetSavedView keeps a view only to start a voter. A saved view may be from a later copy, and have removals that the restore discards.
+func (d *StoppedDirectory) resetSavedView(historyID string) error {
+	path := filepath.Join(d.Path, stateFileName)
+	if d.saved != nil {
+		// A directory of the first releases has its owner only in the state file.
+		if err := ClaimDirectory(vfs.Default, d.Path, d.saved.View.ClusterID, d.saved.Node); err != nil {
+			return err
+		}
+		if slices.Contains(d.saved.View.ListVoters(), d.saved.Node) {
+			pending := d.saved.View.MakePendingView(historyID)
+			pending.Version = 1 // so that the view in its Raft state replaces it
+			return disk.ReplaceFile(vfs.Default, path, encodeState(&savedState{d.saved.Node, *pending}))
+		}
+	}
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := p.saveState(view); err != nil {
-		return err
-	}
-	return ErrRestored
+	return disk.SyncDirectory(vfs.Default, d.Path)
 }
 
 // removeDerivedFile leaves an empty directory if path is a mount point.
@@ -122,24 +171,4 @@ func retainResolverHistory(dataDirectory string) error {
 		return nil
 	}
 	return err
-}
-
-// restartProcess discards the caches and connections, which hold positions of the history before a restore.
-// It keeps the process ID and the standard streams, so it needs no supervisor.
-func restartProcess(ctx context.Context) error {
-	executable, err := os.Executable()
-	if err != nil || ctx.Err() != nil { // a restart would forget the signal that ended ctx
-		return err
-	}
-	return syscall.Exec(executable, os.Args, os.Environ())
-}
-
-func (p *process) handleVerdict(verdict *protocol.HistoryVerdict) {
-	witness := &p.heartbeats.Witness
-	wasLost := witness.IsHistoryLost()
-	witness.HandleVerdict(p.Boot, verdict)
-	if wakeup.Notify(p.witnessChanged); witness.IsHistoryLost() && !wasLost {
-		p.Logger.Error("refusing all clients", "cause", lostHistoryDetail)
-		p.listener.closeConnections()
-	}
 }

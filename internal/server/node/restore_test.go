@@ -13,47 +13,71 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-func TestDeclaredRestoreLeavesAnEmptyDirectoryEmpty(t *testing.T) {
+const sourceID = "0123456789abcdef0123456789abcdef"
+
+// writeStoppedNode returns the directory of node self, whose view has the voter 1 and the removed log server 2.
+func writeStoppedNode(t *testing.T, self cluster.NodeID) string {
 	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), []byte("\n"), 0o600))
-	record, err := loadWitnessRecord(directory, "")
+	view := cluster.View{ClusterID: "prod", HistoryID: sourceID, Version: 5, BootstrapVersion: 4, Nodes: []cluster.Node{
+		{ID: 1, Role: cluster.Sequencer}, {ID: 2, Role: cluster.LogServer, Removed: true},
+	}}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, stateFileName), encodeState(&savedState{self, view}), 0o600))
+	for _, store := range []string{"log", "slots"} {
+		require.NoError(t, os.Mkdir(filepath.Join(directory, store), 0o700))
+	}
+	require.NoError(t, saveHistoryID(vfs.Default, directory, sourceID))
+	require.NoError(t, replaceWitnessFile(directory, WitnessRecord{HistoryID: sourceID, Progress: makeProgress(1, 10, 2, 20), IsFinal: true}))
+	return directory
+}
+
+func inspectDirectory(t *testing.T, path string) *StoppedDirectory {
+	inspected, err := InspectDirectory(path)
 	require.NoError(t, err)
-	require.Equal(t, protocol.OriginEmpty, record.Origin)
+	return inspected
 }
 
-func TestNodeJoinsNoRestoreOfASequencerAtAnotherAddress(t *testing.T) {
-	known := &cluster.View{
-		HistoryID: "0123456789abcdef0123456789abcdef", Version: 2,
-		Nodes: []cluster.Node{{ID: 1, Name: "sequencer-1", Role: cluster.Sequencer, Address: "127.0.0.1:1"}},
+func TestRestoreKeepsTheCommitPointAndOnlyAVotersView(t *testing.T) {
+	historyID := cluster.MakeRestoredHistoryID(sourceID, 1)
+	for self, keepsView := range map[cluster.NodeID]bool{1: true, 2: false} {
+		directory := writeStoppedNode(t, self)
+		for range 2 {
+			require.NoError(t, inspectDirectory(t, directory).BeginRestore(historyID))
+			markedID, err := loadHistoryID(directory)
+			require.NoError(t, err)
+			record, err := loadWitnessRecord(directory, markedID)
+			require.NoError(t, err)
+			require.Equal(t, WitnessRecord{historyID, makeProgress(1, 10, 2, 20), protocol.OriginRestored, true}, record)
+			saved, err := loadState(directory)
+			require.NoError(t, err)
+			require.Equal(t, keepsView, saved != nil && saved.View.IsRestorePending)
+			require.NoDirExists(t, filepath.Join(directory, "slots"))
+			require.NoError(t, ClaimDirectory(vfs.Default, directory, "prod", self))
+		}
 	}
-	p := &process{foreignNodeSeen: make(chan struct{}, 1)}
-	p.Views = cluster.NewNodeViewHolder(known)
-	restored := known.Clone()
-	restored.HistoryID, restored.Version, restored.Nodes[0].Address = cluster.MakeRestoredHistoryID(known.HistoryID, 1), 3, "127.0.0.2:1"
-	p.HandleMessages(protocol.AddressOf(1), []protocol.Message{&protocol.UpdateView{View: *restored}})
-	require.Equal(t, known.HistoryID, p.Views.Get().HistoryID)
-	require.Len(t, p.foreignNodeSeen, 1, "it polls the sequencers that it knows")
-
-	restored.Nodes[0].Address = known.Nodes[0].Address
-	p.HandleMessages(protocol.AddressOf(1), []protocol.Message{&protocol.UpdateView{View: *restored}})
-	require.Equal(t, restored.HistoryID, p.Views.Get().HistoryID)
 }
 
-func TestVoterJoinsNoRestoreOfAnotherSoleVoter(t *testing.T) {
-	current := &cluster.View{HistoryID: "0123456789abcdef0123456789abcdef", Version: 2}
-	for id := range cluster.NodeID(4) {
-		current.Nodes = append(current.Nodes, cluster.Node{ID: id + 1, Role: cluster.Sequencer, Spare: id == 3})
+func TestNodeRefusesAnInterruptedRestoreUntilItIsRepeated(t *testing.T) {
+	directory, historyID := writeStoppedNode(t, 1), cluster.MakeRestoredHistoryID(sourceID, 1)
+	require.NoError(t, replaceWitnessFile(directory, WitnessRecord{HistoryID: historyID, Origin: protocol.OriginRestored}))
+	_, err := loadWitnessRecord(directory, sourceID)
+	require.ErrorContains(t, err, "cutlog cluster restore-copies --history "+historyID)
+	require.NoError(t, inspectDirectory(t, directory).CheckRestore(historyID))
+	require.NoError(t, inspectDirectory(t, directory).BeginRestore(historyID))
+	markedID, err := loadHistoryID(directory)
+	require.NoError(t, err)
+	require.Equal(t, historyID, markedID)
+}
+
+func TestRestoreRefusesACopyOfAnotherHistory(t *testing.T) {
+	directory, firstID := writeStoppedNode(t, 1), cluster.MakeRestoredHistoryID(sourceID, 1)
+	for _, otherSourceID := range []string{firstID, "fedcba9876543210fedcba9876543210"} {
+		require.Error(t, inspectDirectory(t, directory).CheckRestore(cluster.MakeRestoredHistoryID(otherSourceID, 2)))
 	}
-	restored := current.Clone()
-	restored.HistoryID, restored.Version = cluster.MakeRestoredHistoryID(current.HistoryID, 1), 3
-	restored.Nodes[1].Spare, restored.Nodes[2].Spare = true, true
-	for index, isAccepted := range []bool{true, false, false, true} {
-		p := &process{}
-		p.Self, p.Views = current.Nodes[index], cluster.NewNodeViewHolder(current)
-		p.Views.AcceptRestoredView = p.acceptRestoredView
-		p.Views.Offer(1, restored)
-		require.Equal(t, isAccepted, p.Views.Get().HistoryID == restored.HistoryID, "sequencer %d", p.Self.ID)
-	}
+	require.NoError(t, inspectDirectory(t, directory).BeginRestore(firstID))
+	secondID := cluster.MakeRestoredHistoryID(sourceID, 2)
+	require.NoError(t, inspectDirectory(t, directory).CheckRestore(secondID), "two hosts have each drawn an ID")
+	require.NoError(t, replaceWitnessFile(directory, WitnessRecord{HistoryID: firstID}))
+	require.Error(t, inspectDirectory(t, directory).CheckRestore(secondID), "the node has run in the first restore")
 }
 
 // mountPointFS fails like os.RemoveAll on a mount point, but deletes no entry.

@@ -99,6 +99,9 @@ func (p *process) getClientView() *cluster.View {
 	if view.RevokedTokens = nil; !p.isHistoryVerified() {
 		view.HistoryID = ""
 	}
+	if p.heartbeats.Witness.GetRecord().Origin == protocol.OriginCopy {
+		p.hideOriginalNodes(&view)
+	}
 	return &view
 }
 

@@ -32,9 +32,22 @@ func (p *process) applyConnectedAddresses(view *cluster.View) (isChanged bool) {
 	return isChanged
 }
 
+// hideOriginalNodes keeps a copy's clients from the original cluster, which may run at each address that the cluster file lacks.
+// The original's nodes refuse a copy's streams, so they send it no message.
+func (p *process) hideOriginalNodes(view *cluster.View) {
+	view.Nodes = slices.Clone(view.Nodes)
+	for index, member := range view.Nodes {
+		_, isListed := p.options.ClusterFile.FindNode(member.ID)
+		if !isListed && member.ID != p.Self.ID && !p.heartbeats.hasReceivedFrom(member.ID) {
+			view.Nodes[index].Removed = true
+		}
+	}
+}
+
 func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
 	source, view := p.Views.Get(), p.getClientView()
-	if p.applyConnectedAddresses(view) || request.Header.Get("Accept-Encoding") != "gzip" || request.URL.RawQuery != "" {
+	isCacheable := !p.applyConnectedAddresses(view) && view.HistoryID != ""
+	if !isCacheable || request.Header.Get("Accept-Encoding") != "gzip" || request.URL.RawQuery != "" {
 		return writeNewerView(writer, request, view)
 	}
 	cached := p.compressedView.Load()

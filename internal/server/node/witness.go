@@ -12,9 +12,12 @@ type WitnessRecord struct {
 	HistoryID string
 	Progress  protocol.CommitProgress
 	Origin    protocol.DirectoryOrigin
-	// IsFinal means that the node wrote Progress as it stopped, or that no leader has confirmed it since it started empty.
-	// A copy keeps the value until a leader confirms it.
+	// IsFinal means that the node wrote Progress as it stopped. A copy keeps the value until a leader confirms it.
 	IsFinal bool
+}
+
+func (r WitnessRecord) isCopied() bool {
+	return r.Origin == protocol.OriginCopy || r.Origin == protocol.OriginRestored
 }
 
 // Witness holds the newest commit that a node has seen, and accepts only what continues it (journal/bug-lost-commits-renumbered.md).
@@ -23,16 +26,17 @@ type Witness struct {
 	mutex       sync.Mutex
 	record      WitnessRecord
 	isConfirmed bool
-	// isLost is read for every request.
-	isLost atomic.Bool
+	// isLost and isCopy are read for every request.
+	isLost, isCopy atomic.Bool
 }
 
-// SetRecord starts a boot, or another history, with record.
+// SetRecord starts a boot with record.
 func (w *Witness) SetRecord(record WitnessRecord) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.record, w.isConfirmed = record, false
 	w.isLost.Store(false)
+	w.isCopy.Store(record.Origin == protocol.OriginCopy)
 }
 
 // GetRecord returns what to store.
@@ -48,13 +52,27 @@ func (w *Witness) GetRecord() WitnessRecord {
 func (w *Witness) RecordCommits(historyID string, progress protocol.CommitProgress, includesPoint func(protocol.CommitPoint) bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if historyID == w.record.HistoryID && includesPoint(w.record.Progress.Last) {
+	if historyID != w.record.HistoryID {
+		return
+	}
+	w.dropCopiedProgress()
+	if includesPoint(w.record.Progress.Last) {
 		w.record.Progress = progress
 	}
 }
 
 // IsHistoryLost reports whether the sequencers are known to lack commits. The node must then serve no client.
 func (w *Witness) IsHistoryLost() bool { return w.isLost.Load() }
+
+// MayServeClients is false after lost commits, and on a copy that no leader has confirmed.
+func (w *Witness) MayServeClients() bool { return !w.isLost.Load() && !w.isCopy.Load() }
+
+// dropCopiedProgress follows any proof that the restore has committed. It needs the mutex.
+func (w *Witness) dropCopiedProgress() {
+	if w.record.Origin == protocol.OriginRestored {
+		w.record = WitnessRecord{HistoryID: w.record.HistoryID}
+	}
+}
 
 // buildReport gives the record its first history ID, which is historyID.
 func (w *Witness) buildReport(historyID string) protocol.WitnessReport {
@@ -73,6 +91,7 @@ func (w *Witness) buildReport(historyID string) protocol.WitnessReport {
 func (w *Witness) AdmitCuts(cuts *protocol.Cuts) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	w.dropCopiedProgress()
 	if cuts.Progress.Includes(w.record.Progress.Last) {
 		w.record.Progress = cuts.Progress
 	}
@@ -86,11 +105,13 @@ func (w *Witness) HandleVerdict(boot protocol.BootID, verdict *protocol.HistoryV
 	if verdict.Boot != boot || verdict.HistoryID != w.record.HistoryID {
 		return
 	}
+	w.dropCopiedProgress()
 	w.isLost.Store(verdict.IsLost)
 	if w.isConfirmed = !verdict.IsLost; verdict.IsLost {
 		return
 	}
 	w.record.Origin, w.record.IsFinal = protocol.OriginInPlace, false
+	w.isCopy.Store(false)
 	if seen := w.record.Progress.Last; seen == verdict.Checked || verdict.Progress.Includes(seen) {
 		w.record.Progress = verdict.Progress
 	}

@@ -49,46 +49,64 @@ func encodeWitness(stored *storedWitness) []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// loadWitnessRecord must precede ClaimDirectory. A damaged file counts as a copy.
-// So does one with appended bytes, by which an operator declares a restore and keeps the commit point.
-func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
-	path, record := filepath.Join(directory, witnessFileName), WitnessRecord{HistoryID: historyID, Origin: protocol.OriginCopy}
+// readWitnessFile must precede ClaimDirectory. The file counts as a copy if it has another file ID than it stores, or is damaged.
+func readWitnessFile(directory string) (WitnessRecord, error) {
+	path, unknownCopy := filepath.Join(directory, witnessFileName), WitnessRecord{Origin: protocol.OriginCopy}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		owners, err := fs.Glob(os.DirFS(directory), "node.owner-*")
-		if record.Origin = protocol.OriginInPlace; len(owners) == 0 {
-			record.Origin = protocol.OriginEmpty
+		if len(owners) == 0 {
+			return WitnessRecord{Origin: protocol.OriginEmpty}, err
 		}
-		return record, err
+		return WitnessRecord{}, err
 	}
 	if disk.IsDamageError(err) {
-		return record, nil
+		return unknownCopy, nil
 	}
 	end := min(len(data), witnessFileBytes) - crc32.Size
 	if err != nil || end < 1 || crc32.ChecksumIEEE(data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
-		if historyID == "" && !hasStore(directory) { // a restore was declared on an empty directory
-			record.Origin = protocol.OriginEmpty
-		}
-		return record, err
+		return unknownCopy, err
 	}
 	if data[0] != witnessFormatVersion {
-		return record, fmt.Errorf("%s has format version %d; this release reads version %d", path, data[0], witnessFormatVersion)
+		return unknownCopy, fmt.Errorf("%s has format version %d; this release reads version %d", path, data[0], witnessFormatVersion)
 	}
 	var stored storedWitness
 	if _, err := codec.DecodePrefix(data[1:end], &stored); err != nil {
-		return record, fmt.Errorf("%s: %w", path, err)
-	}
-	if stored.HistoryID == historyID {
-		record.Progress = stored.Progress
+		return unknownCopy, fmt.Errorf("%s: %w", path, err)
 	}
 	fileID, err := disk.GetFileID(path)
-	if !fileID.IsOtherFile(stored.fileID) && len(data) == witnessFileBytes {
-		record.Origin = stored.Origin
+	// Release ce48c43 had the operator append to the file after the rollback of a snapshot.
+	isCopy := fileID.IsOtherFile(stored.fileID) || len(data) != witnessFileBytes
+	if isCopy && stored.Origin == protocol.OriginRestored {
+		return unknownCopy, err // its commit point is of the history before the restore
 	}
-	// A node that started empty sees no commit before a leader confirms it, so its Progress is final even if it was killed.
-	isFinal := (stored.IsFinal || stored.Origin == protocol.OriginEmpty) && (stored.HistoryID == historyID || stored.HistoryID == "")
-	record.IsFinal = isFinal && record.Origin == protocol.OriginCopy
+	if isCopy {
+		stored.Origin = protocol.OriginCopy
+	}
+	return stored.WitnessRecord, err
+}
+
+// loadWitnessRecord returns the record with which a node starts on a directory of the history historyID.
+func loadWitnessRecord(directory, historyID string) (WitnessRecord, error) {
+	record, err := readWitnessFile(directory)
+	if record.HistoryID != historyID {
+		if record.Origin == protocol.OriginRestored {
+			return record, fmt.Errorf("the restore of %s was interrupted; run `cutlog cluster restore-copies --history %s` again",
+				directory, record.HistoryID)
+		}
+		record = WitnessRecord{HistoryID: historyID, Origin: record.Origin}
+	}
+	record.IsFinal = record.IsFinal && record.isCopied()
 	return record, err
+}
+
+// replaceWitnessFile stores record in the directory of a stopped node.
+func replaceWitnessFile(directory string, record WitnessRecord) error {
+	file, err := createWitnessFile(vfs.Default, directory, record)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // witnessFile is the open witness file. Each boot creates a new one, so that a copy which is written over it has another fileID too.
@@ -131,34 +149,34 @@ func (f *witnessFile) writeRecord(record WitnessRecord) error {
 
 // writeFinalRecord is the last write of a boot.
 func (f *witnessFile) writeFinalRecord(record WitnessRecord) error {
-	record.IsFinal = record.IsFinal || record.Origin != protocol.OriginCopy
+	record.IsFinal = record.IsFinal || !record.isCopied()
 	return errors.Join(f.writeRecord(record), f.Sync())
 }
 
-// storeWitness keeps the witness file current until ctx ends. No message waits for it.
-func (p *process) storeWitness(ctx context.Context) {
+// storeRecords keeps the witness file current until ctx ends. No message waits for it.
+func (w *Witness) storeRecords(ctx context.Context, environment *Environment, changed <-chan struct{}) {
 	for hasFailed := false; ctx.Err() == nil; hasFailed = true {
-		if err := p.followWitness(ctx); err != nil && !hasFailed {
-			p.Logger.Warn("cannot write the witness file; retrying", "error", err)
+		if err := w.writeRecords(ctx, environment, changed); err != nil && !hasFailed {
+			environment.Logger.Warn("cannot write the witness file; retrying", "error", err)
 		}
 		retry.Sleep(ctx, diskSampleInterval)
 	}
 }
 
-func (p *process) followWitness(ctx context.Context) error {
-	file, err := createWitnessFile(p.FS, p.DataDirectory, p.heartbeats.Witness.GetRecord())
+func (w *Witness) writeRecords(ctx context.Context, environment *Environment, changed <-chan struct{}) error {
+	file, err := createWitnessFile(environment.FS, environment.DataDirectory, w.GetRecord())
 	if err != nil {
 		return err
 	}
 	for err == nil && retry.Sleep(ctx, witnessWriteInterval) {
 		select {
-		case <-p.witnessChanged:
+		case <-changed:
 		case <-ctx.Done():
 		}
-		err = file.writeRecord(p.heartbeats.Witness.GetRecord())
+		err = file.writeRecord(w.GetRecord())
 	}
 	if err == nil {
-		err = file.writeFinalRecord(p.heartbeats.Witness.GetRecord())
+		err = file.writeFinalRecord(w.GetRecord())
 	}
 	return errors.Join(err, file.Close())
 }

@@ -77,7 +77,7 @@ func TestWitnessFileKeepsItsOriginOnlyInPlace(t *testing.T) {
 	requireRecord()
 }
 
-func TestDeclaredRestoreKeepsTheFinalCommitPoint(t *testing.T) {
+func TestCopyKeepsTheFinalCommitPoint(t *testing.T) {
 	directory, expected := t.TempDir(), WitnessRecord{HistoryID: "history", Progress: makeProgress(1, 10, 2, 20)}
 	file, err := createWitnessFile(vfs.Default, directory, WitnessRecord{})
 	require.NoError(t, err)
@@ -95,16 +95,14 @@ func TestDeclaredRestoreKeepsTheFinalCommitPoint(t *testing.T) {
 	require.Equal(t, expected, loaded)
 }
 
-func TestDeclaredRestoreOfAKilledNodeIsFinalOnlyIfItWasEmpty(t *testing.T) {
-	for _, storedHistoryID := range []string{"", "history"} {
-		for _, origin := range []protocol.DirectoryOrigin{protocol.OriginInPlace, protocol.OriginEmpty, protocol.OriginCopy} {
-			directory, data := t.TempDir(), encodeWitness(&storedWitness{WitnessRecord: WitnessRecord{HistoryID: storedHistoryID, Origin: origin}})
-			require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), append(data, '\n'), 0o600))
-			loaded, err := loadWitnessRecord(directory, "history")
-			require.NoError(t, err)
-			require.Equal(t, WitnessRecord{HistoryID: "history", Origin: protocol.OriginCopy, IsFinal: origin == protocol.OriginEmpty}, loaded)
-		}
-	}
+func TestCopyOfAPendingRestoreNeedsACommandOfItsOwn(t *testing.T) {
+	directory := t.TempDir()
+	pending := WitnessRecord{HistoryID: "history", Progress: makeProgress(1, 10, 2, 20), Origin: protocol.OriginRestored}
+	data := encodeWitness(&storedWitness{WitnessRecord: pending})
+	require.NoError(t, os.WriteFile(filepath.Join(directory, witnessFileName), append(data, '\n'), 0o600))
+	loaded, err := loadWitnessRecord(directory, "history")
+	require.NoError(t, err)
+	require.Equal(t, WitnessRecord{HistoryID: "history", Origin: protocol.OriginCopy}, loaded)
 }
 
 func TestNodeOnACopyIsReportedReadyOnlyAfterAVerdict(t *testing.T) {

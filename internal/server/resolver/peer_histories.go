@@ -17,14 +17,12 @@ const peerHistoryRetryInterval = 100 * time.Millisecond
 // A restore returns every resolver to position 0, so a peer that is not ahead may still have the only published header of an
 // unhashed change.
 
-// mayBeRestored includes a directory that no leader has confirmed: the sequencers' copies serve cuts before they commit the restore.
 func (r *instance) mayBeRestored() bool {
-	historyID := r.environment.Views.Get().HistoryID
-	return historyID != cluster.GetHistoryRoot(historyID) || r.environment.IsDirectoryUnconfirmed()
+	return cluster.IsRestoredHistoryID(r.environment.Views.Get().HistoryID) || r.environment.IsDirectoryUnconfirmed()
 }
 
 // isSubstituteAfterRestore reports whether this node substitutes for resolvers that had already fed its indexer beyond position.
-// Joining a restored history deletes the slots, so those resolvers failed after the restore, and are not merely late to it.
+// A restore deletes the slots, so those resolvers failed after the restore, and are not merely late to it.
 func (r *instance) isSubstituteAfterRestore(view *cluster.View, position uint64) bool {
 	return slices.Contains(view.SubstituteResolvers, r.environment.Self.ID) &&
 		!r.environment.IsDirectoryUnconfirmed() && r.getIndexedPosition() > position

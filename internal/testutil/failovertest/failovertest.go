@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -148,11 +147,4 @@ func RestartEmpty(c *testcluster.Cluster, names ...string) {
 		c.GetNode(name).Start()
 	}
 	c.WaitUntilHealthy()
-}
-
-// DeclareMove states that the cluster has not run since its directories were copied.
-func DeclareMove(t *testing.T, c *testcluster.Cluster) {
-	for _, node := range c.Nodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "node.witness")))
-	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
@@ -20,8 +19,36 @@ func (p *process) restoreOldDisk(isFileCopy bool) {
 	}
 }
 
+// requireRefusalOfCopies ends when the operator has declared, wrongly, that the copies of sequencers were moved.
+func (s *simulation) requireRefusalOfCopies(sequencers []*process) {
+	isOverridden := s.drawChance(0.5)
+	s.waitUntil("the refusal of the copies", s.computeConvergenceTimeout(), func() error {
+		for _, id := range s.newestView.ListVoters() {
+			p := s.getNode(id)
+			if p.machine == nil || !strings.Contains(p.machine.GetHealth().Detail, "cutlog cluster restore-copies") {
+				return fmt.Errorf("%s does not refuse its copy", p.name)
+			}
+			if isOverridden {
+				p.execute(p.machine.(*sequencerMachine).OverrideGate)
+			}
+		}
+		return nil
+	})
+	s.runUntil(s.now + 2*time.Second)
+	for _, p := range sequencers {
+		if m, isRunning := p.machine.(*sequencerMachine); isRunning && m.GetRaftNode().GetLeadership().Leader != 0 {
+			s.fail("%s has a leader, although every voter runs on a copy", p.name)
+		}
+	}
+	restart := crashProcesses(sequencers...)
+	for _, p := range sequencers {
+		p.witness.Origin = protocol.OriginInPlace
+	}
+	restart()
+}
+
 // injectCommitLoss exceeds what the cluster tolerates: every sequencer returns to an old disk. No cut may change, so
-// every node must stop serving. The run ends when the operator has declared a restore, and the history has a new ID.
+// every node must stop serving. The run ends when the operator has restored the directories as they are.
 func (s *simulation) injectCommitLoss() {
 	s.waitUntil("a clean status", s.computeConvergenceTimeout(), s.checkUndisturbed, s.checkProblems)
 	sequencers := filterProcesses(s.listMembers(), func(p *process) bool { return p.role == cluster.Sequencer })
@@ -40,9 +67,11 @@ func (s *simulation) injectCommitLoss() {
 	for _, p := range sequencers {
 		p.restoreOldDisk(isFileCopy)
 		p.resetView()
-		p.views.AcceptRestoredView = func(*cluster.View) bool { return true }
 	}
 	restart()
+	if isFileCopy {
+		s.requireRefusalOfCopies(sequencers)
+	}
 	s.reopenEveryAgent()
 	s.waitUntil("every node to notice the loss", s.computeConvergenceTimeout(), func() error {
 		for _, p := range s.listMembers() {
@@ -57,17 +86,15 @@ func (s *simulation) injectCommitLoss() {
 	})
 	s.runUntil(s.now + time.Second)
 
-	historyID, restart := s.newestView.HistoryID, crashProcesses(s.nodes...)
-	for _, p := range s.nodes {
-		p.witness = node.WitnessRecord{Origin: protocol.OriginCopy}
+	var lastPosition uint64
+	for _, p := range sequencers {
+		lastPosition = max(lastPosition, p.machine.(*sequencerMachine).GetAppliedPosition())
 	}
-	restart()
-	s.waitUntil("a restored history", s.computeConvergenceTimeout(), func() error {
-		if s.newestView.HistoryID == historyID {
-			return errors.Join(errors.New("the history ID is unchanged"), s.checkProblems())
-		}
-		return nil
-	})
+	crashProcesses(s.listProcesses()...)
+	s.keepOnlyRestoredRoles()
+	if !s.restoreBackup(copyDisks(s.listMembers()), lastPosition) {
+		s.fail("the restore discarded the lost commits without the operator's position")
+	}
 }
 
 // setRoleBlocks with a count above 0 isolates p, also from the nodes that are added later.

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/node"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
 // diskImage is the content of a data directory.
@@ -36,23 +37,17 @@ func copyDisks(processes []*process) map[*process]diskImage {
 	return images
 }
 
-// restartOnImage also enables the part of the node runtime that joins a restored history.
 func (p *process) restartOnImage(image diskImage) {
 	restart := crashProcesses(p)
 	p.storage, p.witness, p.views = cloneStorage(image.storage), image.witness, cluster.NewViewHolder(image.view)
-	p.views.AcceptRestoredView = p.acceptRestoredView
 	restart()
 }
 
-func (p *process) acceptRestoredView(view *cluster.View) bool {
-	record := node.WitnessRecord{HistoryID: view.HistoryID}
-	if p.role == cluster.Sequencer {
-		p.witness = record
-		p.heartbeats.Witness.SetRecord(record)
-		return true
-	}
-	p.scheduleLocal(0, func() { p.restartOnImage(diskImage{p.storage, record, view}) })
-	return false
+// beginRestore models node.StoppedDirectory.BeginRestore. Every node keeps its view, as a voter does.
+func (image diskImage) beginRestore(historyID string) diskImage {
+	image.witness.HistoryID, image.witness.Origin = historyID, protocol.OriginRestored
+	image.view = image.view.MakePendingView(historyID)
+	return image
 }
 
 func (p *process) discardRaftState() {
@@ -71,23 +66,27 @@ func (witnessMachine) HandleDisconnect(time.Duration, protocol.Address)       {}
 func (witnessMachine) finishEvent(now time.Duration) time.Duration            { return now + time.Hour }
 func (witnessMachine) GetHealth() cluster.Health                              { return cluster.Health{Ready: true} }
 
-// injectRestores restores one backup once or twice, and then returns some nodes to disks from before the last restore.
+// injectRestores restores one backup once or twice, and then returns some nodes to disks of another history, and to later copies.
 // The observer has one history, so after the backup only sequencers and log servers run their roles, and the commits are tags.
 func (s *simulation) injectRestores() {
 	backup := s.takeRollingBackup()
-	damaged := s.damageBackup(backup)
+	s.damageBackup(backup)
 	members, expectedHead := s.listMembers(), s.computeRestoredHead(backup)
 	var oldDisks map[*process]diskImage
-	for range 1 + s.random.IntN(2) {
+	restoreCount := 1 + s.random.IntN(2)
+	for range restoreCount {
 		for range s.random.IntN(4) { // each restart raises the Raft term of the history that is discarded
 			crashProcesses(members...)()
 			s.commitTag("discarded", 0)
 		}
 		oldDisks = copyDisks(members)
-		s.restoreBackup(backup, damaged)
+		s.restoreBackup(backup, expectedHead)
 	}
-	s.offerAbandonedRestore()
-	expectedTags := s.commitTagsWithOldDisks(oldDisks)
+	s.startDisksOfAnotherHistory(oldDisks)
+	if restoreCount > 1 { // the command refuses the disks of another restore
+		oldDisks = backup
+	}
+	expectedTags := s.commitTagsWithLateCopies(oldDisks)
 	s.waitUntil("the sequencers to agree after a restore", s.computeConvergenceTimeout(), s.checkRestoredNodes, func() error {
 		for _, id := range s.newestView.ListVoters() {
 			if err := s.getNode(id).machine.(*sequencerMachine).checkRestoredState(expectedHead, expectedTags); err != nil {
@@ -108,6 +107,14 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 	agent.waitForOutcome(agent.submitSave()) // so that damage to its first record leaves a gap
 	s.commitTag("last", s.observer.getHead())
 	crashProcesses(s.listProcesses()...)
+	s.keepOnlyRestoredRoles()
+	backup := copyDisks(s.listMembers())
+	maps.Copy(backup, earlier)
+	return backup
+}
+
+// keepOnlyRestoredRoles restarts the crashed nodes. Those that a restore empties then only send heartbeats.
+func (s *simulation) keepOnlyRestoredRoles() {
 	s.runUntil(s.now + maxLateDelay) // no call may reach a replaced role
 	s.scenario.replaceAfter, s.observer.acknowledged = 0, nil
 	for _, p := range s.nodes {
@@ -116,26 +123,22 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 		}
 		p.scheduleStart()
 	}
-	backup := copyDisks(s.listMembers())
-	maps.Copy(backup, earlier)
-	return backup
 }
 
-// damageBackup may damage one copy of one of the last records, and returns that record.
-func (s *simulation) damageBackup(backup map[*process]diskImage) (damaged publishedChange) {
+// damageBackup may damage one copy of one of the last records.
+func (s *simulation) damageBackup(backup map[*process]diskImage) {
 	const candidateCount = 3
 	history := s.observer.history
 	if len(history) == 0 || !s.drawChance(0.7) {
-		return damaged
+		return
 	}
-	damaged = drawElement(s, history[max(len(history)-candidateCount, 0):])
+	damaged := drawElement(s, history[max(len(history)-candidateCount, 0):])
 	for _, p := range shuffleElements(s, s.listMembers()) {
 		if copied, isLogServer := backup[p].storage.(logStorage); isLogServer && copied.Damage(damaged.Segment, damaged.Sequence) {
 			s.log("damage position %d in the copy of %s", damaged.Position, p.name)
 			break
 		}
 	}
-	return damaged
 }
 
 // computeRestoredHead returns the last position before the first cut with a record that is not intact in backup.
@@ -162,59 +165,86 @@ func (s *simulation) computeRestoredHead(backup map[*process]diskImage) (head ui
 	return head
 }
 
-// restoreBackup overrides only a wait for the record damaged, and reports whether there was one.
-func (s *simulation) restoreBackup(backup map[*process]diskImage, damaged publishedChange) (isOverridden bool) {
-	s.log("restore the backup")
-	previousID := s.newestView.HistoryID
-	for _, p := range s.listMembers() {
-		image := backup[p]
-		image.witness.Origin = protocol.OriginCopy
-		p.restartOnImage(image)
+// restoreBackup names expectedHead if the restore asks for a position, and reports whether it did.
+func (s *simulation) restoreBackup(backup map[*process]diskImage, expectedHead uint64) (isAsked bool) {
+	members := s.listMembers()
+	historyID := cluster.MakeRestoredHistoryID(backup[members[0]].view.HistoryID, s.random.Uint32())
+	s.log("restore the backup as history %s", historyID)
+	if s.restoredHistoryID != "" { // two restores of one backup use the same view versions
+		maps.DeleteFunc(s.observer.views, func(version uint64, _ []byte) bool { return version > state.RestoreViewGap })
+		s.newestView = backup[s.getNode(s.newestView.ListVoters()[0])].view
+	}
+	s.restoredHistoryID = historyID
+	for _, p := range members {
+		p.restartOnImage(backup[p].beginRestore(historyID))
 	}
 	s.waitUntil("a restored history", s.computeConvergenceTimeout(), func() error {
-		if s.newestView.HistoryID == previousID {
-			isOverridden = s.acceptRecordLoss(damaged) || isOverridden
-			return errors.Join(errors.New("the history ID is unchanged"), s.checkProblems())
+		if s.newestView.HistoryID != historyID {
+			isAsked = s.finishRestore(expectedHead) || isAsked
+			return errors.Join(errors.New("the restore has not committed"), s.checkProblems())
 		}
-		return s.checkRestoredNodes()
+		return nil
 	})
-	return isOverridden
+	if expectedHead < s.observer.getHead() && !isAsked {
+		s.fail("the restore dropped the positions after %d, which the operator has not named", expectedHead)
+	}
+	return isAsked
 }
 
-// acceptRecordLoss overrides the gate of each sequencer whose restore waits for record, and reports whether there is one.
-func (s *simulation) acceptRecordLoss(record publishedChange) (isOverridden bool) {
-	problem := fmt.Sprintf("lacks record %d of segment %d,", record.Sequence, record.Segment)
+// finishRestore passes expectedHead to a sequencer whose restore waits for it, and reports whether one accepted it.
+func (s *simulation) finishRestore(expectedHead uint64) (isAccepted bool) {
 	for _, p := range s.listNodes(cluster.Sequencer) {
-		if m, isRunning := p.machine.(*sequencerMachine); isRunning && strings.Contains(m.GetHealth().Detail, problem) {
-			p.execute(m.OverrideGate)
-			isOverridden = true
+		m, isRunning := p.machine.(*sequencerMachine)
+		if !isRunning || !strings.Contains(m.GetHealth().Detail, "finish-restore") {
+			continue
 		}
+		p.execute(func() {
+			m.FinishRestore(&protocol.ControlRequest{Position: expectedHead + 1}, func(err error) {
+				if err == nil {
+					s.fail("%s accepted the last position %d, expected only %d", p.name, expectedHead+1, expectedHead)
+				}
+			})
+			m.FinishRestore(&protocol.ControlRequest{Position: expectedHead}, func(err error) { isAccepted = isAccepted || err == nil })
+		})
 	}
-	return isOverridden
+	return isAccepted
 }
 
-// offerAbandonedRestore gives every member the view of one voter's disk from an earlier restore whose clock was ahead.
-func (s *simulation) offerAbandonedRestore() {
-	abandoned, source := s.newestView.Clone(), s.newestView.ListVoters()[0]
-	if abandoned.HasVoterMajority(func(id cluster.NodeID) bool { return id == source }) {
-		return
+// drawVoterAndOtherNode draws no sole voter.
+func (s *simulation) drawVoterAndOtherNode() []*process {
+	drawn := []*process{drawElement(s, filterProcesses(s.listMembers(), func(p *process) bool { return p.role != cluster.Sequencer }))}
+	if voters := s.newestView.ListVoters(); len(voters) >= minVoterCount {
+		drawn = append(drawn, s.getNode(drawElement(s, voters)))
 	}
-	abandoned.HistoryID, abandoned.Version = cluster.MakeRestoredHistoryID(abandoned.HistoryID, 1), 2*abandoned.Version
-	for _, p := range s.listMembers() {
-		p.views.Offer(source, abandoned)
-	}
+	return drawn
 }
 
-// commitTagsWithOldDisks returns one voter and one other node to oldDisks, and then isolates each voter in turn.
-func (s *simulation) commitTagsWithOldDisks(oldDisks map[*process]diskImage) (names []string) {
+// startDisksOfAnotherHistory runs two nodes on oldDisks for a while. They must neither join the restored history, nor stop it.
+func (s *simulation) startDisksOfAnotherHistory(oldDisks map[*process]diskImage) {
+	s.waitUntil("every node to join the restore", s.computeConvergenceTimeout(), s.checkRestoredNodes)
+	returning := s.drawVoterAndOtherNode()
+	currentDisks := copyDisks(returning)
+	for _, p := range returning {
+		p.restartOnImage(oldDisks[p])
+	}
+	s.runUntil(s.now + 3*time.Second)
+	s.commitTag("beside-another-history", 0)
+	for _, p := range returning {
+		if historyID := p.views.Get().HistoryID; historyID != oldDisks[p].view.HistoryID {
+			s.fail("%s has left history %s for %s", p.name, oldDisks[p].view.HistoryID, historyID)
+		}
+		p.restartOnImage(currentDisks[p])
+	}
+	s.waitUntil("the return of the current disks", s.computeConvergenceTimeout(), s.checkRestoredNodes)
+}
+
+// commitTagsWithLateCopies adds two nodes on lateCopies to the committed restore, and then isolates each voter in turn.
+func (s *simulation) commitTagsWithLateCopies(lateCopies map[*process]diskImage) (names []string) {
 	voters := s.newestView.ListVoters()
-	others := filterProcesses(s.listMembers(), func(p *process) bool { return p.role != cluster.Sequencer })
-	voter, other := s.getNode(drawElement(s, voters)), drawElement(s, others)
-	other.restartOnImage(oldDisks[other])
-	voter.restartOnImage(oldDisks[voter])
-	// Views may be lost while other messages arrive.
-	viewTime := s.now + s.drawDuration(time.Millisecond, 10*time.Second)
-	voter.views.AcceptRestoredView = func(view *cluster.View) bool { return s.now >= viewTime && voter.acceptRestoredView(view) }
+	for _, p := range s.drawVoterAndOtherNode() {
+		p.restartOnImage(lateCopies[p].beginRestore(s.newestView.HistoryID))
+	}
+	s.waitUntil("the late copies to join", s.computeConvergenceTimeout(), s.checkRestoredNodes)
 	for _, id := range shuffleElements(s, voters) {
 		duration := s.drawDuration(300*time.Millisecond, 2*time.Second)
 		end := s.now + duration

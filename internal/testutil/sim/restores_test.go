@@ -11,15 +11,22 @@ func TestRestoreWaitsForLostContent(t *testing.T) {
 		s.waitUntil("a clean status", s.computeConvergenceTimeout(), s.checkUndisturbed, s.checkProblems)
 		s.openScriptedAgent("lost")
 		lost, later := s.observer.history[len(s.observer.history)-1], s.openScriptedAgent("later")
-		for range 30 { // more cuts than the commands that follow the earlier copies
-			later.waitForOutcome(later.submitSave())
-		}
+		later.waitForOutcome(later.submitSave())
 		backup := s.takeRollingBackup()
 		for _, p := range s.listNodes(cluster.LogServer) {
 			backup[p].storage.(logStorage).Damage(lost.Segment, lost.Sequence)
 		}
-		if !s.restoreBackup(backup, lost) {
-			s.fail("the restore dropped position %d without an override", lost.Position)
-		}
+		s.restoreBackup(backup, lost.Position-1)
+	})
+}
+
+func TestRestoreWithALaterViewOnAnEmptyNode(t *testing.T) {
+	runOnIdleCluster(t, func(s *simulation) {
+		backup := s.takeRollingBackup()
+		empty, laterView := s.listNodes(cluster.Indexer)[0], s.newestView.Clone()
+		laterView.Version++
+		backup[empty] = diskImage{view: laterView}
+		s.restoreBackup(backup, s.computeRestoredHead(backup))
+		s.waitUntil("every node to join the restore", s.computeConvergenceTimeout(), s.checkRestoredNodes)
 	})
 }

@@ -90,8 +90,6 @@ type gate struct {
 	isOverridden bool
 	// sharesOverride is set from the operator's command on this node until a leader is heard. The voters that still wait adopt it.
 	sharesOverride bool
-	// isMajorityInPlace is the value of protocol.QueryGate.IsMajorityInPlace.
-	isMajorityInPlace bool
 	// waitReason says what the last evaluation after a full retry interval lacked.
 	waitReason string
 
@@ -199,7 +197,7 @@ func (g *gate) startAttempt() {
 func (g *gate) startRound(fenceTerm uint64) {
 	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm, Applied: g.config.GetCommitPoint()}
 	g.processID = cmp.Or(g.processID, g.query.Nonce)
-	g.query.Process, g.query.Origin, g.query.IsMajorityInPlace = g.processID, g.getOrigin(), g.isMajorityInPlace
+	g.query.Process = g.processID
 	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }
@@ -271,9 +269,6 @@ func (g *gate) completeRound() bool {
 		}
 		return false
 	}
-	if g.query.FenceTerm == 0 {
-		g.isMajorityInPlace = !slices.ContainsFunc(g.listMemberships(), g.lacksInPlaceMajority)
-	}
 	highestTerm, floor := max(g.log.state.Term, g.incarnations.getIncarnation(g.config.Self).Term), g.committed.Entry
 	for peer, response := range g.responses { // maxima do not depend on the order
 		highestTerm = max(highestTerm, response.Term)
@@ -297,23 +292,10 @@ func (g *gate) completeRound() bool {
 	return true
 }
 
-func (g *gate) lacksInPlaceMajority(membership Membership) bool {
-	inPlaceCount := 0
-	for _, voter := range membership.Voters {
-		if response := g.responses[voter]; response != nil && response.Origin == protocol.OriginInPlace {
-			inPlaceCount++
-		}
-	}
-	return inPlaceCount <= len(membership.Voters)/2
-}
-
-// IsMajorityInPlace returns this node's protocol.QueryGate.IsMajorityInPlace.
-func (n *Node) IsMajorityInPlace() bool { return n.gate.isMajorityInPlace }
-
 func (g *gate) passGate(floor protocol.EntryID) {
 	passed := gate{hasPassed: true, floor: floor, leaderContact: g.clocks.now, committed: g.committed, outstanding: g.outstanding}
 	passed.gateInputs, passed.host, passed.sharesOverride = g.gateInputs, g.host, g.sharesOverride
-	passed.isMajorityInPlace, passed.processID, passed.incarnations = g.isMajorityInPlace, g.processID, g.incarnations
+	passed.processID, passed.incarnations = g.processID, g.incarnations
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}

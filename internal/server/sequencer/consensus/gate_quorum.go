@@ -14,6 +14,9 @@ func (g *gate) findWaitReason() string {
 	if g.committed.Membership.Index == 0 {
 		return "it has no data, and no sequencer that has data responds; an empty directory never starts a new cluster"
 	}
+	if copies := g.listUnconfirmedCopies(); len(copies) > 0 {
+		return DescribeCopiedVoters(g.config.joinNames(copies), "")
+	}
 	if g.isOverridden && !g.isWithinStragglerTimeout() {
 		return ""
 	}
@@ -58,20 +61,22 @@ func (g *gate) checkVoters(membership Membership) (waitReason string) {
 	return ""
 }
 
-// countCopiedSpares counts the empty voters that have lost nothing, because they were copied before they joined membership.
-// Like any older copy, they leave it to the leader's takeover to detect the restore. It returns 0 if a voter runs in place, or if
-// no voter's log has membership: only that log is known to be newer than the copies of the replaced voters. All voters must have responded.
+// getResponse returns this node's own state, or the response of voter in this round, or nil.
+func (g *gate) getResponse(voter cluster.NodeID) *protocol.GateResponse {
+	if voter == g.config.Self {
+		return g.buildResponse(g.query)
+	}
+	return g.responses[voter]
+}
+
+// countCopiedSpares counts the empty voters of a restore that have lost nothing, because they were copied before they joined membership.
+// It returns 0 if no voter's log has membership: only that log is known to be newer than the copies of the replaced voters.
+// All voters must have responded.
 func (g *gate) countCopiedSpares(membership Membership) (spareCount int) {
 	isLogged := false
 	for _, voter := range membership.Voters {
-		response := g.responses[voter]
-		if voter == g.config.Self {
-			response = g.buildResponse(g.query)
-		}
-		if response.Origin == protocol.OriginInPlace {
-			return 0
-		}
-		if response.Origin == protocol.OriginCopy && response.WasSpare && response.Last.Index == 0 {
+		response := g.getResponse(voter)
+		if response.Origin == protocol.OriginRestored && response.Last.Index == 0 {
 			spareCount++
 		}
 		isLogged = isLogged || response.Last.Index >= membership.Index

@@ -46,7 +46,7 @@ func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 		BootstrapIDs:     g.config.ListBootstrapIDs(),
 		IsOverridden:     g.sharesOverride,
 		Origin:           g.getOrigin(),
-		WasSpare:         g.config.WasSpare,
+		Point:            g.config.GetCommitPoint(),
 		Incarnations:     g.incarnations,
 	}
 }

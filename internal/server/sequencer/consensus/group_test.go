@@ -76,7 +76,6 @@ type member struct {
 	// hasLostData is set from a wipe or rollback until the node is current again.
 	hasLostData bool
 	origin      protocol.DirectoryOrigin
-	wasSpare    bool
 	// rival is another machine with this node's ID. Only the one in group.members receives messages.
 	rival *member
 	// isDead keeps the node from starting.
@@ -198,7 +197,7 @@ func (m *member) start() {
 	m.node, m.resumeTime, m.isFlushing = NewNode(Config{
 		Self: m.id, Storage: m.storage, Application: m, Sender: m, Random: g.random, ListSequencers: g.listIDs,
 		RetainedEntries: g.retainedEntries, chunkBytes: 512,
-		GetOrigin: func() protocol.DirectoryOrigin { return m.origin }, WasSpare: m.wasSpare,
+		GetOrigin: func() protocol.DirectoryOrigin { return m.origin },
 	}), 0, false
 	var tick func()
 	tick = func() {

@@ -44,13 +44,8 @@ type Config struct {
 	ListBootstrapIDs func() []string
 	// GetCommitPoint returns protocol.QueryGate.Applied. It is optional.
 	GetCommitPoint func() protocol.CommitPoint
-	// GetOrigin returns protocol.QueryGate.Origin. It is optional.
+	// GetOrigin returns protocol.GateResponse.Origin. It is optional.
 	GetOrigin func() protocol.DirectoryOrigin
-	// MayCommitInherited reports whether a new leader may commit the unapplied entries of earlier terms. It is optional.
-	// Step calls it until the node leads.
-	MayCommitInherited func() bool
-	// WasSpare is protocol.GateResponse.WasSpare.
-	WasSpare bool
 	// GetNodeName names a node in Status.Waiting. It is optional.
 	GetNodeName func(cluster.NodeID) string
 	// Logger is optional.
@@ -180,9 +175,6 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 		}
 	case raftpb.MsgAppResp:
 		n.raiseTerm(message.GetTerm())
-		if n.mustDelayCommit(message) {
-			return
-		}
 	case raftpb.MsgPreVote:
 		// A majority then knows a term within 1 of any election's, so the first
 		// round of the gate bounds every term in which a node may have voted.

@@ -92,11 +92,14 @@ func (e *Environment) FormatNodeNames(ids []cluster.NodeID) string {
 	return strings.Join(names, ", ")
 }
 
-// IsStateServable is false while the applied state may give positions another meaning than the other nodes' history has.
-func (e *Environment) IsStateServable() bool {
-	stored := e.State.View.HistoryID
-	return e.State.Loss == "" && (stored == "" || stored == e.Views.Get().HistoryID)
+// IsRestorePending reports whether the process has a restored history's ID, and the applied state is still that of the copies.
+func (e *Environment) IsRestorePending() bool {
+	stored, historyID := e.State.View, e.Views.Get().HistoryID
+	return stored.HistoryID != historyID && stored.Version > 0 && cluster.IsRestoredHistoryID(historyID)
 }
+
+// IsStateServable is false while the applied state may give positions another meaning than the other nodes' history has.
+func (e *Environment) IsStateServable() bool { return e.State.Loss == "" && !e.IsRestorePending() }
 
 // maxListedNameCount bounds the node names in one message.
 const maxListedNameCount = 6

@@ -74,8 +74,6 @@ type Peer struct {
 	Report protocol.WitnessReport
 	// RejoinPoint is what a sequencer had applied at its last rejoin.
 	RejoinPoint protocol.CommitPoint
-	// IsMajorityInPlace is from a sequencer's last rejoin query. It is cleared when that sequencer reports OriginInPlace.
-	IsMajorityInPlace bool
 	// LastSeen is the time of the last heartbeat, or that at which tracking began.
 	LastSeen       time.Duration
 	IsDisconnected bool
@@ -131,7 +129,6 @@ func (t *Tracker) RecordHeartbeat(from cluster.NodeID, heartbeat *protocol.Heart
 	sender.Boot, sender.Health, sender.LastSeen, sender.IsDisconnected = heartbeat.Boot, heartbeat.Health, now, false
 	sender.ViewVersion, sender.IsUnacknowledged = heartbeat.ViewVersion, heartbeat.UnacknowledgedCount >= protocol.MaxUnacknowledgedCount
 	sender.Report = heartbeat.Witness
-	sender.IsMajorityInPlace = sender.IsMajorityInPlace && sender.Report.Origin != protocol.OriginInPlace
 	return true
 }
 

@@ -38,6 +38,9 @@ func (c *Controller) raiseClusterVersion() {
 func (c *Controller) ProposeHistoryID(peerBootstrapIDs []string) (isProposed bool) {
 	view := c.State.CloneNextView()
 	view.HistoryID = fmt.Sprintf("%016x%016x", c.Random.Uint64(), c.Random.Uint64())
+	if c.IsRestorePending() { // the copies are from a release without history IDs
+		view.HistoryID = cluster.GetHistoryRoot(c.Views.Get().HistoryID)
+	}
 	view.BootstrapIDs = controller.MergeSorted(view.BootstrapIDs, peerBootstrapIDs)
 	view.ClusterVersion = max(view.ClusterVersion, c.findCommonVersion())
 	_, view.HasLatestTag = c.State.Tags[protocol.LatestName]

@@ -5,7 +5,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/cuts"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
@@ -42,8 +41,6 @@ func (a *application) Apply(entry consensus.Entry, store raftstore.Transaction) 
 		return err
 	case result.Cut != nil:
 		m.feed.AddRecentCut(result.Cut)
-	case applied.Kind == state.CommandBeginTerm:
-		m.takeover.EndOverride()
 	case applied.Kind == state.CommandRestore:
 		m.observeRestore(&applied, previousPosition)
 	}
@@ -97,7 +94,11 @@ func (m *Machine) observeView(previous *cluster.View) error {
 		m.takeover.ObserveHistoryID()
 		m.nextViewOffer = m.env.Now
 	}
-	m.env.Views.Update(view)
+	if m.env.IsRestorePending() {
+		m.env.Views.Update(view.MakePendingView(m.env.Views.Get().HistoryID))
+	} else {
+		m.env.Views.Update(view)
+	}
 	m.env.Peers.TrackShardMembers(previous, view)
 	return nil
 }
@@ -108,5 +109,4 @@ func (m *Machine) observeRestore(restore *state.Command, previousPosition uint64
 		"dropped_position_count", previousPosition-m.env.State.LastPosition, "drops_unpublished_changes", restore.DropsUncut)
 	m.feed = cuts.NewFeed(m.env, m.getRequester)
 	m.env.Peers.ResetPositions()
-	m.takeover.SetOrigin(protocol.OriginInPlace)
 }

@@ -2,7 +2,6 @@ package sequencing
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/takeover"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
@@ -48,45 +48,24 @@ func (h *harness) startSoleWitnessOfLostCommits() (returning cluster.NodeID) {
 	return returning
 }
 
-// restartAsDeclaredRestore restarts every node on a declared copy, or empty if it is a voter without storage.
-func (h *harness) restartAsDeclaredRestore() {
-	view := h.views.Get()
-	for _, node := range view.Nodes {
-		report := h.heartbeats[node.ID].Witness
-		report.HistoryID, report.Origin = view.HistoryID, protocol.OriginCopy
-		if node.Role == cluster.Sequencer && h.storages[node.ID] == nil {
-			report = protocol.WitnessReport{Origin: protocol.OriginEmpty}
+func TestRestoreAfterLostCommitsNeedsNoVoterToBeEmptied(t *testing.T) {
+	for _, isEmptied := range []bool{false, true} {
+		h := newHarness(t, 1)
+		returning := h.startSoleWitnessOfLostCommits()
+		if isEmptied {
+			delete(h.storages, returning)
 		}
-		h.startNode(node.ID)
-		h.heartbeats[node.ID].Witness = report
-		if machine := h.machines[node.ID]; machine != nil {
-			machine.takeover.SetOrigin(report.Origin)
-		}
+		h.expectedError = takeover.ErrRestoreMissed
+		h.beginRestore(protocol.CommitPoint{})
+		require.Nil(t, h.serveSurvey(func(_ cluster.NodeID, query *protocol.QueryStoredTails) *protocol.StoredTails {
+			return &protocol.StoredTails{Nonce: query.Nonce, Tails: make([]uint64, len(query.Segments))}
+		}))
+		h.requireNamedPosition("they had lost commits", 0)
+		h.machines[returning].env.Views.Update(h.views.Get())
+		h.advanceTime(5 * time.Second)
+		require.Equal(t, isEmptied, h.machines[returning] != nil, "only a voter with the lost commits stops, to discard them")
+		require.True(t, h.hasServingLeader())
 	}
-	h.advanceTime(30 * time.Second)
-}
-
-// restoreSurveyWait is the wait of a restore that has begun, because the harness's log servers report no records.
-const restoreSurveyWait = "the cluster was restored from copies"
-
-func TestRestoreBeginsIfTheVoterWithLostCommitsIsEmptied(t *testing.T) {
-	h := newHarness(t, 1)
-	delete(h.storages, h.startSoleWitnessOfLostCommits())
-	h.restartAsDeclaredRestore()
-	require.Contains(t, h.getTakeoverWait(), restoreSurveyWait)
-}
-
-func TestKnownIssueRestoreStallsIfAVoterKeepsTheLostCommits(t *testing.T) {
-	h := newHarness(t, 1)
-	h.startSoleWitnessOfLostCommits()
-	h.restartAsDeclaredRestore()
-	var gateWaits []string
-	for _, machine := range h.listMachines() {
-		if detail := machine.GetHealth().Detail; strings.Contains(detail, "at the start gate") {
-			gateWaits = append(gateWaits, detail)
-		}
-	}
-	knownissue.ExpectFailure(t, len(gateWaits) < 2, "a majority of the voters pass their start gates", gateWaits)
 }
 
 func TestKnownIssueDiskOfTheSoleWitnessDoesNotEndTheLoss(t *testing.T) {

@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,16 +18,13 @@ func newHarnessWithFiveCuts(t *testing.T) *harness {
 	for sequence := range uint64(5) {
 		h.requestCut(id, sequence+1)
 	}
-	h.restartOnCopies()
+	h.restoreCopies()
 	return h
 }
 
 // surveyCopies is runSurvey with the copies of serverA, serverB and serverC. Each character is a record, and "x" a damaged one.
 func (h *harness) surveyCopies(copyA, copyB, copyC string) *state.State {
 	copies := map[cluster.NodeID]string{serverA: copyA, serverB: copyB, serverC: copyC}
-	for id, records := range copies {
-		h.setWitnessedCut(id, uint64(len(records)))
-	}
 	return h.serveSurvey(func(id cluster.NodeID, query *protocol.QueryStoredTails) *protocol.StoredTails {
 		response := &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{uint64(len(copies[id]))}}
 		for index, record := range copies[id] {
@@ -44,60 +42,49 @@ func TestRestoreCombinesTheIntactRecordsOfAllCopies(t *testing.T) {
 	}
 }
 
-func TestRestoreEndsBeforeADamagedRecordThatIsNewerThanTwoCopies(t *testing.T) {
-	require.EqualValues(t, 3, newHarnessWithFiveCuts(t).surveyCopies(".", "...", ".x.x.").LastPosition)
-}
-
-func TestRestoreEndsBeforeAnOlderDamagedRecordOnlyAfterAnOverride(t *testing.T) {
-	for name, copyB := range map[string]string{"two damaged copies": ".x...", "an empty directory": ""} {
+func TestRestoreDropsAPositionOnlyAfterTheOperatorNamesTheLastOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		copies       [3]string
+		lastPosition uint64
+	}{
+		"newer than the copies": {[3]string{".", "...", ".x.x."}, 3},
+		"two damaged copies":    {[3]string{".", ".x...", ".x..."}, 1},
+		"recently lost content": {[3]string{"....x", "....x", "...."}, 4},
+		"no copy has data":      {[3]string{}, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarnessWithFiveCuts(t)
-			if copyB == "" {
-				h.heartbeats[serverB].Witness = protocol.WitnessReport{Origin: protocol.OriginEmpty}
+			for _, machine := range h.listMachines() {
+				machine.env.Limits.CutEntryCount = 1 // each tick reads one cut
 			}
-			h.overrideGates() // an override before the wait accepts no loss
-			require.Nil(t, h.surveyCopies(".", copyB, ".x..."))
-			require.Contains(t, h.getTakeoverWait(), "shard 1 has no intact copy of record 2 of segment 1")
-			h.overrideGates()
-			require.EqualValues(t, 1, h.surveyCopies(".", copyB, ".x...").LastPosition)
+			require.Error(t, h.finishRestore(test.lastPosition), "a command before the survey accepts no loss")
+			require.Nil(t, h.surveyCopies(test.copies[0], test.copies[1], test.copies[2]))
+			h.requireNamedPosition(fmt.Sprintf("shard 1 lacks record %d of segment 1", test.lastPosition+1), test.lastPosition)
 		})
 	}
 }
 
-func TestRestoreWithoutAnyCopyOfAShardContinuesOnlyAfterAnOverride(t *testing.T) {
-	for _, origin := range []protocol.DirectoryOrigin{protocol.OriginEmpty, protocol.OriginCopy} {
-		h := newRestoringHarness(t)
-		for _, id := range []cluster.NodeID{serverA, serverB, serverC} {
-			h.heartbeats[id].Witness.Point, h.heartbeats[id].Witness.Origin = protocol.CommitPoint{}, origin
-		}
-		h.overrideGates()
-		require.Nil(t, h.runSurvey(0))
-		require.Contains(t, h.getTakeoverWait(), "no log server of shard 1 has data")
-		h.overrideGates()
-		restored := h.runSurvey(0)
-		require.NotNil(t, restored)
-		require.Zero(t, restored.LastPosition)
+func TestRestoreOfUndatedCopiesDropsNoPositionUnasked(t *testing.T) {
+	h := newHarnessWithFiveCuts(t)
+	for _, heartbeat := range h.heartbeats { // as a release before cluster version 4 leaves them
+		heartbeat.Witness.Point, heartbeat.Witness.IsFinal = protocol.CommitPoint{}, false
 	}
+	require.Nil(t, h.runSurvey(2))
+	h.requireNamedPosition("shard 1 lacks record 3 of segment 1", 2)
 }
 
-func TestRestoreContinuesWithoutAStoppedLogServerOnlyAfterAnOverride(t *testing.T) {
+func TestRestoreRepeatsItsSurveyWhenALogServerReturns(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		h := newHarnessWithFiveCuts(t)
 		heartbeat := h.heartbeats[serverC]
+		h.advanceTime(heartbeatInterval)
 		h.stopNode(serverC)
-		h.overrideGates()
 		require.Nil(t, h.surveyCopies("..", "...", "....."))
-		require.Contains(t, h.getTakeoverWait(), "it waits for logserver-3 to report the records of shard 1")
-		expectedPosition := 3
+		require.Contains(t, h.getTakeoverWait(), "no report from logserver-3")
 		if isRestarted {
-			h.heartbeats[serverC], expectedPosition = heartbeat, 5
-			h.advanceTime(2 * heartbeatInterval)
-			h.overrideGates() // a running server is never skipped
-			h.advanceTime(2 * heartbeatInterval)
+			heartbeat.Boot++
 		}
-		h.overrideGates()
-		restored := h.surveyCopies("..", "...", ".....")
-		require.NotNil(t, restored)
-		require.EqualValues(t, expectedPosition, restored.LastPosition)
+		h.heartbeats[serverC] = heartbeat
+		require.EqualValues(t, 5, h.surveyCopies("..", "...", ".....").LastPosition)
 	}
 }

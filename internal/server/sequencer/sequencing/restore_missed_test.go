@@ -23,21 +23,17 @@ func (h *harness) newDetachedVoter(storage *raftstoretest.MemoryStorage, view *c
 func TestVoterWithDiscardedCommitsStopsWhenItJoinsTheRestoredHistory(t *testing.T) {
 	h := newHarness(t, 1)
 	h.requestCut(h.openAgent("a").ID, 2)
-	copies := map[cluster.NodeID]*raftstoretest.MemoryStorage{}
-	for id, storage := range h.storages {
-		copies[id] = storage.Clone()
-	}
+	copies, point := h.cloneStorages(), h.waitForLeader().env.State.Terms.Progress.Last
 	h.requestCut(h.openAgent("lost").ID, 2)
 	oldDisk, oldView := h.storages[3].Clone(), h.views.Get()
 	h.storages = copies
-	h.restartOnCopies()
+	h.beginRestore(point)
 	restoredView := h.runSurvey(2).View
 
-	voter := h.newDetachedVoter(oldDisk, oldView)
+	voter := h.newDetachedVoter(oldDisk, oldView.MakePendingView(restoredView.HistoryID))
 	require.NoError(t, voter.Process(h.now))
 	h.queue = nil
 	voter.env.Views.Offer(1, restoredView)
-	voter.env.Views.Offer(2, restoredView)
 	voter.Step(h.now, protocol.AddressOf(1), &protocol.QueryGate{Nonce: 1})
 	require.ErrorIs(t, voter.Process(h.now+time.Second), takeover.ErrRestoreMissed)
 	require.Empty(t, h.queue, "it sends no gate query and no gate response")
@@ -54,23 +50,7 @@ func TestVoterWithoutAHistoryIDOrCommitPointStopsInARestoredHistory(t *testing.T
 func TestVotersThatLoggedARestoreKeepTheirStateAfterAPowerLoss(t *testing.T) {
 	h := newRestoringHarness(t)
 	h.views = cluster.NewViewHolder(h.runSurvey(2).View)
-	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginInPlace })
+	h.restartWithOrigin(protocol.OriginInPlace)
 	require.NotEqual(t, h.views.Get().HistoryID, h.machines[1].GetView().HistoryID, "the restore is in the log, but not applied")
 	require.EqualValues(t, 2, h.waitForLeader().env.State.LastPosition)
-}
-
-func TestOneSequencerOfAnotherRestoreMakesNoVoterDiscardItsState(t *testing.T) {
-	h := newRestoringHarness(t)
-	currentView := h.runSurvey(2).View
-	h.requestCut(h.openAgent("published").ID, 2)
-	// An earlier restore of the same copy has the higher version if its clock was ahead.
-	abandonedView := currentView.Clone()
-	abandonedView.HistoryID, abandonedView.Version = cluster.MakeRestoredHistoryID(currentView.HistoryID, 1), currentView.Version+1_000_000
-
-	voter := h.newDetachedVoter(h.storages[3].Clone(), currentView)
-	require.NoError(t, voter.Process(h.now))
-	voter.env.Views.Offer(1, abandonedView)
-	voter.Step(h.now, protocol.AddressOf(1), &protocol.UpdateView{View: *abandonedView})
-	require.NoError(t, voter.Process(h.now+time.Second))
-	require.Equal(t, currentView.HistoryID, voter.env.Views.Get().HistoryID)
 }

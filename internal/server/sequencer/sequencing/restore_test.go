@@ -1,31 +1,64 @@
 package sequencing
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
 
-// newRestoringHarness restarts every node on a copy of a stopped cluster, in which agent "a" has two positions.
+// newRestoringHarness begins a restore from copies of a stopped cluster, in which agent "a" has two positions.
 func newRestoringHarness(t *testing.T) *harness {
 	h := newHarness(t, 1)
 	h.requestCut(h.openAgent("a").ID, 2)
-	h.restartOnCopies()
+	h.restoreCopies()
 	return h
 }
 
-func (h *harness) restartOnCopies() {
-	point := h.waitForLeader().env.State.Terms.Progress.Last
-	h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginCopy })
+// restoreCopies begins a restore in which every node has seen the last commit.
+func (h *harness) restoreCopies() { h.beginRestore(h.waitForLeader().env.State.Terms.Progress.Last) }
+
+// beginRestore restarts every node as after `cutlog cluster restore-copies`, on a copy that has seen point.
+func (h *harness) beginRestore(point protocol.CommitPoint) {
+	historyID := cluster.MakeRestoredHistoryID(h.views.Get().HistoryID, h.random.Uint32())
+	h.views = cluster.NewViewHolder(h.views.Get().MakePendingView(historyID))
+	h.restartWithOrigin(protocol.OriginRestored)
 	for _, heartbeat := range h.heartbeats {
 		heartbeat.Witness.Point, heartbeat.Witness.IsFinal = point, true
 	}
+}
+
+// finishRestore returns the leader's response to `cutlog cluster finish-restore`.
+func (h *harness) finishRestore(lastPosition uint64) (result error) {
+	for _, machine := range h.listMachines() {
+		if machine.env.Leadership.IsLeading {
+			machine.FinishRestore(&protocol.ControlRequest{Position: lastPosition}, func(err error) { result = err })
+			return result
+		}
+	}
+	return consensus.ErrNotLeader
+}
+
+// requireNamedPosition requires that the restore waits because of cause, and accepts only lastPosition. It returns the restored state.
+func (h *harness) requireNamedPosition(cause string, lastPosition uint64) *state.State {
+	h.t.Helper()
+	require.Contains(h.t, h.getTakeoverWait(), cause)
+	require.Contains(h.t, h.getTakeoverWait(), fmt.Sprintf("`cutlog cluster finish-restore --last-position %d`", lastPosition))
+	require.ErrorIs(h.t, h.finishRestore(lastPosition+1), apierror.InvalidArgument)
+	require.ErrorIs(h.t, h.finishRestore(lastPosition-1), apierror.InvalidArgument)
+	require.NoError(h.t, h.finishRestore(lastPosition))
+	restored := h.waitForLeader().env.State
+	require.Equal(h.t, lastPosition, restored.LastPosition)
+	return restored
 }
 
 // runSurvey responds with tail from each running log server. It returns the restored state, or nil if the restore waits.
@@ -55,43 +88,37 @@ func (h *harness) serveSurvey(makeResponse func(cluster.NodeID, *protocol.QueryS
 	return nil
 }
 
-func TestRestoreKeepsUncutRecordsOnlyFromCopiesThatAreNoNewer(t *testing.T) {
-	for name, editReport := range map[string]func(*protocol.WitnessReport){
-		"same moment":     nil,
-		"later commit":    func(report *protocol.WitnessReport) { report.Point.CommandCount++ },
-		"running node":    func(report *protocol.WitnessReport) { report.IsFinal = false },
-		"damaged witness": func(report *protocol.WitnessReport) { report.Point, report.IsFinal = protocol.CommitPoint{}, false },
+func TestRestoreThatDropsNothingCommitsTheDrawnIDUnaided(t *testing.T) {
+	h := newRestoringHarness(t)
+	drawnID := h.views.Get().HistoryID
+	restored := h.runSurvey(3)
+	require.Equal(t, drawnID, restored.View.HistoryID)
+	require.False(t, restored.Logs["a"].Last.Closed, "the save without a position stays")
+	h.waitForLeader()
+	require.ErrorIs(t, h.finishRestore(2), apierror.InvalidArgument)
+}
+
+func TestRestoreDropsUncutRecordsThatMayBeNewerOnlyAfterTheCommand(t *testing.T) {
+	for cause, editCopy := range map[string]func(*harness){
+		"later commits were seen by logserver-3": func(h *harness) { h.heartbeats[serverC].Witness.Point.CommandCount++ },
+		"later commits were seen by indexer-1":   func(h *harness) { h.heartbeats[indexerID].Witness.Point.TermID += 2 },
+		"may be newer on logserver-3":            func(h *harness) { h.heartbeats[serverC].Witness.IsFinal = false },
+		"no report from logserver-3":             func(h *harness) { h.stopNode(serverC) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(cause, func(t *testing.T) {
 			h := newRestoringHarness(t)
-			if editReport != nil {
-				editReport(&h.heartbeats[serverC].Witness)
-			}
-			restored := h.runSurvey(3)
-			require.NotNil(t, restored)
-			require.Equal(t, editReport != nil, restored.Logs["a"].Last.Closed)
+			editCopy(h)
+			require.Nil(t, h.runSurvey(3))
+			require.True(t, h.requireNamedPosition(cause, 2).Logs["a"].Last.Closed)
 		})
 	}
 }
 
-func TestRestoreWaitsForAnAbsentLogServerOnlyWithUncutRecords(t *testing.T) {
+func TestRestoreIgnoresThePositionOfAnEmptyNode(t *testing.T) {
 	h := newRestoringHarness(t)
-	h.stopNode(serverC)
-	require.True(t, h.runSurvey(2).Logs["a"].Last.Closed, "the absent server may have later records")
-
-	for _, isOverridden := range []bool{false, true} {
-		h = newRestoringHarness(t)
-		heartbeat := h.heartbeats[serverC]
-		h.stopNode(serverC)
-		require.Nil(t, h.runSurvey(3))
-		require.Contains(t, h.getTakeoverWait(), "it waits for logserver-3 to report the saves without a position")
-		if isOverridden {
-			h.overrideGates()
-		} else {
-			h.heartbeats[serverC] = heartbeat
-		}
-		require.Equal(t, isOverridden, h.runSurvey(3).Logs["a"].Last.Closed)
-	}
+	h.heartbeats[indexerID].Witness = protocol.WitnessReport{Origin: protocol.OriginEmpty}
+	h.heartbeats[indexerID].Health.Position = 3
+	require.EqualValues(t, 2, h.runSurvey(2).LastPosition)
 }
 
 // newRestoringHarnessWithSuccessor is newRestoringHarness after a spare has replaced serverC.
@@ -101,24 +128,23 @@ func newRestoringHarnessWithSuccessor(t *testing.T) *harness {
 	h.requestCut(h.getLastSegment().ID, 2)
 	h.sendProofs(serverA, serverB, spare)
 	require.True(t, h.isRemoved(serverC))
-	h.restartOnCopies()
+	h.restoreCopies()
 	h.stopNode(serverC)
 	return h
 }
 
-func (h *harness) overrideGates() {
-	for _, machine := range h.listMachines() {
-		machine.OverrideGate()
-	}
+func TestKnownIssueRestoreDoesNotReadAReplacedLogServer(t *testing.T) {
+	h := newRestoringHarnessWithSuccessor(t)
+	h.startNode(serverC)
+	require.Nil(t, h.runSurvey(0))
+	queries := takeMessages[*protocol.QueryStoredTails](h, protocol.AddressOf(serverC))
+	knownissue.ExpectFailure(t, len(queries) > 0, "the restore queries the replaced log server", queries)
 }
 
-func TestRestoreWaitsForTheRecordsOfReplacedLogServers(t *testing.T) {
+func TestRestoreNamesTheReplacedLogServerOfAMissingRecord(t *testing.T) {
 	h := newRestoringHarnessWithSuccessor(t)
-	h.overrideGates() // an override before the wait accepts no loss
 	require.Nil(t, h.runSurvey(0))
-	require.Contains(t, h.getTakeoverWait(), "shard 1 lacks records that were written to the replaced logserver-3")
-	h.overrideGates()
-	require.Zero(t, h.runSurvey(0).LastPosition)
+	h.requireNamedPosition("which was written to logserver-1, logserver-2, logserver-3", 0)
 }
 
 func TestRestoreNeedsNoReplacedLogServerIfMembersHoldItsRecords(t *testing.T) {
@@ -146,16 +172,36 @@ func TestFollowerSendsNoPositionsFromBeforeARestore(t *testing.T) {
 	require.Empty(t, announceLeader())
 }
 
-func TestKnownIssueRestoreWithAnEarlierClockRanksLower(t *testing.T) {
-	getRestoredVersion := func(unixSeconds int64) uint64 {
-		h := newRestoringHarness(t)
+func TestRestoreWithAnEarlierClockIsAnotherHistory(t *testing.T) {
+	h := newHarness(t, 1)
+	h.requestCut(h.openAgent("a").ID, 2)
+	copies, sourceView, point := h.cloneStorages(), h.views.Get(), h.waitForLeader().env.State.Terms.Progress.Last
+	var views []*cluster.View
+	for _, unixSeconds := range []int64{1e9, 1} {
+		h.storages, h.views = copies, cluster.NewViewHolder(sourceView)
+		copies = h.cloneStorages()
+		h.beginRestore(point)
 		for _, machine := range h.listMachines() {
 			machine.env.GetWallTime = func() time.Time { return time.Unix(unixSeconds, 0) }
 		}
-		return h.runSurvey(2).View.Version
+		views = append(views, h.runSurvey(2).View)
+		h.waitForLeader()
 	}
-	firstVersion := getRestoredVersion(1000)
-	require.Greater(t, getRestoredVersion(1001), firstVersion)
-	secondVersion := getRestoredVersion(999)
-	knownissue.ExpectFailure(t, secondVersion > firstVersion, "the second restore of a copy has the higher view version", secondVersion)
+	require.Equal(t, views[0].Version, views[1].Version, "no clock enters the version")
+	for index, view := range views {
+		holder, other := cluster.NewNodeViewHolder(view), views[1-index].Clone()
+		other.Version++
+		for _, voter := range other.ListVoters() {
+			holder.Offer(voter, other)
+		}
+		require.Same(t, view, holder.Get(), "a node of one restore never joins the other")
+	}
+}
+
+func (h *harness) cloneStorages() map[cluster.NodeID]*raftstoretest.MemoryStorage {
+	copies := map[cluster.NodeID]*raftstoretest.MemoryStorage{}
+	for id, storage := range h.storages {
+		copies[id] = storage.Clone()
+	}
+	return copies
 }

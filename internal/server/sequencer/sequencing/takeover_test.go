@@ -17,12 +17,12 @@ func (h *harness) bootstrapAllVoters() {
 	}
 }
 
-// restartWithOrigin restarts every node, as after a restore.
-func (h *harness) restartWithOrigin(getOrigin func(cluster.Node) protocol.DirectoryOrigin) {
+// restartWithOrigin restarts every node.
+func (h *harness) restartWithOrigin(origin protocol.DirectoryOrigin) {
 	view := h.views.Get()
 	for _, node := range view.Nodes {
 		h.startNode(node.ID)
-		h.heartbeats[node.ID].Witness = protocol.WitnessReport{HistoryID: view.HistoryID, Origin: getOrigin(node)}
+		h.heartbeats[node.ID].Witness = protocol.WitnessReport{HistoryID: view.HistoryID, Origin: origin}
 	}
 }
 
@@ -88,25 +88,9 @@ func TestWitnessThatReturnsLateStopsTheLeaderForGood(t *testing.T) {
 			verdicts := takeMessages[*protocol.HistoryVerdict](h, protocol.AddressOf(indexerID))
 			require.True(t, verdicts[len(verdicts)-1].IsLost)
 
-			h.restartWithOrigin(func(cluster.Node) protocol.DirectoryOrigin { return protocol.OriginInPlace })
+			h.restartWithOrigin(protocol.OriginInPlace)
 			h.advanceTime(5 * time.Second)
 			require.Contains(t, h.getTakeoverWait(), "the sequencers have lost commits: they end at position 2, and indexer-1 has seen")
 		})
 	}
-}
-
-func TestRestoreWithoutALogServersCopyWaitsAndDeletesNothing(t *testing.T) {
-	h := newHarness(t, 1)
-	h.requestCut(h.openAgent("a").ID, 2)
-	historyID := h.views.Get().HistoryID
-	h.restartWithOrigin(func(node cluster.Node) protocol.DirectoryOrigin {
-		if node.Role == cluster.LogServer {
-			return protocol.OriginEmpty
-		}
-		return protocol.OriginCopy
-	})
-	h.advanceTime(5 * time.Second)
-	require.Contains(t, h.getTakeoverWait(), "no log server of shard 1 has data")
-	require.Equal(t, historyID, h.views.Get().HistoryID)
-	require.EqualValues(t, 2, h.machines[1].env.State.LastPosition)
 }

@@ -81,27 +81,56 @@ func (s *State) truncateHistory(store raftstore.Transaction, shortSegments []pro
 	return nil
 }
 
+// Truncation finds the end of a restored history: it walks back over the cuts until none passes the tail of a short segment.
+type Truncation struct {
+	// LastCut and LastPosition are the last that it has not passed.
+	LastCut, LastPosition uint64
+	storedTails           map[protocol.SegmentID]uint64
+}
+
+// StartTruncation takes the segments that lack cut records, each with its last stored record.
+func (s *State) StartTruncation(shortSegments []protocol.SegmentTail) *Truncation {
+	started := &Truncation{s.LastCut, s.LastPosition, map[protocol.SegmentID]uint64{}}
+	for _, short := range shortSegments {
+		started.storedTails[short.Segment] = short.Tail
+	}
+	return started
+}
+
+// IsComplete reports whether the cuts through LastCut have only stored records.
+func (t *Truncation) IsComplete() bool { return len(t.storedTails) == 0 }
+
+// PassCut returns the cut LastCut, and moves before it.
+func (t *Truncation) PassCut(store raftstore.Reader) (*protocol.Cut, error) {
+	cut, err := readCut(store, t.LastCut)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range cut.Entries {
+		if entry.First <= t.storedTails[entry.Segment]+1 {
+			delete(t.storedTails, entry.Segment)
+		}
+	}
+	t.LastCut, t.LastPosition = cut.Number-1, cut.FirstPosition-1
+	return cut, nil
+}
+
 // deleteCuts returns the earliest deleted entry of each segment.
 func (s *State) deleteCuts(
 	store raftstore.Transaction, shortSegments []protocol.SegmentTail,
 ) (map[protocol.SegmentID]protocol.CutEntry, error) {
-	storedTails, firstDeleted := map[protocol.SegmentID]uint64{}, map[protocol.SegmentID]protocol.CutEntry{}
-	for _, short := range shortSegments {
-		storedTails[short.Segment] = short.Tail
-	}
-	for ; len(storedTails) > 0; s.LastCut-- {
-		cut, err := readCut(store, s.LastCut)
+	truncation, firstDeleted := s.StartTruncation(shortSegments), map[protocol.SegmentID]protocol.CutEntry{}
+	for !truncation.IsComplete() {
+		cut, err := truncation.PassCut(store)
 		if err != nil {
 			return nil, err
 		}
 		for _, entry := range cut.Entries {
-			if firstDeleted[entry.Segment] = entry; entry.First <= storedTails[entry.Segment]+1 {
-				delete(storedTails, entry.Segment)
-			}
+			firstDeleted[entry.Segment] = entry
 		}
 		store.Delete(makeKey(prefixCut, cut.Number))
-		s.LastPosition = cut.FirstPosition - 1
 	}
+	s.LastCut, s.LastPosition = truncation.LastCut, truncation.LastPosition
 	return firstDeleted, nil
 }
 

@@ -1,12 +1,11 @@
 // Package takeover compares a sequencer's history with what the other nodes have seen, before and while it leads.
-// It stops the cluster after lost commits, and begins a new history on restored copies.
+// It stops the cluster after lost commits, and commits the restore that an operator has begun on copies.
 package takeover
 
 import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
@@ -16,10 +15,8 @@ import (
 // RaftMember is the part of consensus.Node that describes this sequencer's log and its rejoin.
 type RaftMember interface {
 	GetStatus() consensus.Status
-	IsMajorityInPlace() bool
 	ListUnappliedCommands() [][]byte
 	ListEmptySequencers() []cluster.NodeID
-	OverrideGate()
 }
 
 // Host owns the leader's other controllers.
@@ -36,18 +33,17 @@ type Host interface {
 // Controller lets a sequencer serve only a history that includes every commit which the other nodes have seen.
 type Controller struct {
 	*controller.Environment
-	raft      RaftMember
-	host      Host
-	inspector *inspector
-	// pending is set from an election until the term is served. Before the election's first commit, MayCommitInherited may set it.
+	raft RaftMember
+	host Host
+	// pending is set from an election until the term is served.
 	pending *attempt
 	// historyStartTime is when this process loaded or applied the state's history ID.
 	historyStartTime time.Duration
 }
 
-// NewController takes the origin of the data directory at the start of the process.
-func NewController(env *controller.Environment, raft RaftMember, host Host, origin protocol.DirectoryOrigin) *Controller {
-	return &Controller{Environment: env, raft: raft, host: host, inspector: &inspector{Environment: env, raft: raft, origin: origin}}
+// NewController returns the controller of one process.
+func NewController(env *controller.Environment, raft RaftMember, host Host) *Controller {
+	return &Controller{Environment: env, raft: raft, host: host}
 }
 
 // IsPending reports whether this sequencer is elected, but does not serve yet.
@@ -65,18 +61,6 @@ func (c *Controller) CancelTakeover() { c.pending = nil }
 // ObserveHistoryID follows a change of the applied history ID.
 func (c *Controller) ObserveHistoryID() { c.historyStartTime = c.Now }
 
-// EndOverride follows the start of any leader's term.
-func (c *Controller) EndOverride() { c.inspector.isOverridden = false }
-
-// GetOrigin returns the origin of this node's directory.
-func (c *Controller) GetOrigin() protocol.DirectoryOrigin { return c.inspector.getOwnOrigin() }
-
-// IsUnreported reports whether the node id has sent no heartbeat, or one of another history.
-func (c *Controller) IsUnreported(id cluster.NodeID) bool { return c.inspector.isUnreported(id) }
-
-// SetOrigin replaces the origin that counts until this node's own heartbeat arrives.
-func (c *Controller) SetOrigin(origin protocol.DirectoryOrigin) { c.inspector.origin = origin }
-
 // attempt is the state of an elected leader that serves nothing until it has compared its history with the other nodes'.
 // After an ordinary election that takes no time.
 type attempt struct {
@@ -84,19 +68,9 @@ type attempt struct {
 	proposedVersion uint64
 	isLossProposed  bool
 	isTermBegun     bool
-	// survey is nil unless the cluster was restored from copies.
-	survey     *tailSurvey
+	// restore is nil unless a restore is pending.
+	restore    *restorePlan
 	waitReason string
-}
-
-// OverrideWaits overrides Raft's rejoin. It also ends the wait for the members that are down,
-// and accepts the loss that a restore waits on.
-func (c *Controller) OverrideWaits() {
-	c.inspector.isOverridden = c.pending != nil || c.Leadership.Leader == 0
-	if t := c.pending; t != nil && t.survey != nil && t.survey.pendingLoss != "" {
-		t.survey.acceptedLosses[t.survey.pendingLoss] = true
-	}
-	c.raft.OverrideGate()
 }
 
 // AdvanceTakeover takes the next step of a pending takeover, and starts to serve if none is left.
@@ -129,25 +103,23 @@ func (c *Controller) checkTakeover() (waitReason string) {
 		c.awaitProposedView(c.host.ProposeHistoryID())
 		return commitWait
 	}
+	if c.IsRestorePending() {
+		return c.advanceRestore()
+	}
 	// Nodes that are left from an earlier history also use this time to notice the new one.
-	isContinuous := c.State.View.HasVoterMajority(func(id cluster.NodeID) bool { return c.inspector.getEvidence(id).IsConfirmed })
+	isContinuous := c.State.View.HasVoterMajority(func(id cluster.NodeID) bool { return c.getHighWaterMark(id).IsConfirmed })
 	if !isContinuous && c.Now < c.historyStartTime+c.Peers.ScaleTimeout(liveness.DownTimeout) {
-		if unreported := c.inspector.listMembers(c.inspector.isUnreported); len(unreported) > 0 {
+		if unreported := c.listMembers(func(peer *liveness.Peer) bool { return peer.Boot == 0 }); len(unreported) > 0 {
 			return "it waits briefly for " + c.FormatNodeNames(unreported)
 		}
 	}
-	isRestored, waitReason := c.inspector.detectRestore()
-	if missing := c.inspector.findMissingCommits(!isRestored && waitReason == ""); missing != "" {
+	if missing := c.findMissingCommits(); missing != "" {
 		if c.State.Loss == "" {
 			c.proposeLoss(missing)
 		}
 		return describeLoss(missing)
 	}
 	switch {
-	case waitReason != "":
-		return waitReason
-	case isRestored:
-		return c.advanceRestore()
 	case c.State.Loss != "":
 		return describeLoss(c.State.Loss)
 	case c.host.HasMissingRevocations():
@@ -165,15 +137,11 @@ func (c *Controller) awaitProposedView(isProposed bool) {
 	}
 }
 
-// MayCommitInherited applies a takeover's wait for the members before the leader commits the entries of earlier terms.
-// Voters on copies may have forgotten a leader that replaced those entries, and every voter publishes the cuts and views
-// that it applies. During the wait c.pending is set, so that the status shows the reason and OverrideWaits ends it.
-func (c *Controller) MayCommitInherited() bool {
-	c.pending = nil
-	// As in checkTakeover, a high-water mark of later commits precedes the wait: only a commit can stop the other nodes.
-	_, waitReason := c.inspector.detectRestore()
-	if waitReason != "" && c.State.View.HistoryID != "" && c.inspector.findMissingCommits(false) == "" {
-		c.pending = &attempt{waitReason: waitReason}
+func (c *Controller) listMembers(isIncluded func(*liveness.Peer) bool) (members []cluster.NodeID) {
+	for _, member := range c.State.View.Nodes {
+		if !member.Removed && isIncluded(c.Peers.GetPeer(member.ID)) {
+			members = append(members, member.ID)
+		}
 	}
-	return c.pending == nil
+	return members
 }

@@ -1,6 +1,8 @@
 package takeover
 
 import (
+	"fmt"
+
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
@@ -8,19 +10,61 @@ import (
 
 // Raft cannot notice that a majority of its voters has lost commits. The other nodes have seen them, and say so in each heartbeat.
 
+// highWaterMark is what one heartbeat shows to have been committed.
+type highWaterMark struct {
+	protocol.WitnessReport
+	viewVersion, position uint64
+}
+
+// getHighWaterMark returns none for a node that has no history, or whose commit point is from before a restore.
+func (c *Controller) getHighWaterMark(id cluster.NodeID) highWaterMark {
+	peer := c.Peers.GetPeer(id)
+	if peer.Report.HistoryID == "" || peer.Report.Origin == protocol.OriginRestored {
+		return highWaterMark{WitnessReport: protocol.WitnessReport{HistoryID: peer.Report.HistoryID}}
+	}
+	if member, _ := c.State.View.FindNode(id); member.Role == cluster.Sequencer { // its position may be from before a restore
+		return highWaterMark{peer.Report, peer.ViewVersion, 0}
+	}
+	return highWaterMark{peer.Report, peer.ViewVersion, peer.Health.Position}
+}
+
+// describeMissingCommits returns "" if the applied state includes what the node id has seen.
+func (c *Controller) describeMissingCommits(id cluster.NodeID, seen highWaterMark) string {
+	var missing string
+	switch {
+	case seen.position > c.State.LastPosition:
+		missing = fmt.Sprint("position ", seen.position)
+	case seen.viewVersion > c.State.View.Version || !c.State.Terms.IncludesPoint(seen.Point):
+		missing = "commits that they lack"
+	default:
+		return ""
+	}
+	return fmt.Sprintf("they end at position %d, and %s has seen %s", c.State.LastPosition, c.GetNodeName(id), missing)
+}
+
+// findMissingCommits includes the nodes that the view lacks, because their addition may be among the lost commits.
+func (c *Controller) findMissingCommits() string {
+	for _, id := range c.Peers.ListPeers() {
+		if missing := c.describeMissingCommits(id, c.getHighWaterMark(id)); missing != "" && c.Peers.GetPeer(id).IsUp(c.Now) {
+			return missing
+		}
+	}
+	return ""
+}
+
 func describeLoss(missingCommits string) string {
 	return "the sequencers have lost commits: " + missingCommits + `; see "Lost commits" in docs/backup.md`
 }
 
 // CheckHighWaterMark responds to the report in the heartbeat that the node id has just sent.
 func (c *Controller) CheckHighWaterMark(id cluster.NodeID) {
-	peer, seen, progress := c.Peers.GetPeer(id), c.inspector.getEvidence(id), c.State.Terms.Progress
+	peer, seen, progress := c.Peers.GetPeer(id), c.getHighWaterMark(id), c.State.Terms.Progress
 	switch isLost := c.State.Loss != ""; {
-	case c.ServingTerm == nil && !isLost:
-	case !isLost && c.inspector.describeMissingCommits(id, seen) != "":
+	case c.ServingTerm == nil && !isLost, c.IsRestorePending():
+	case !isLost && c.describeMissingCommits(id, seen) != "":
 		// A follower may have applied more than this node, and a successor may have deposed it.
 		c.Raft.ReadIndex(func(err error) {
-			if missing := c.inspector.describeMissingCommits(id, seen); err == nil && missing != "" && c.ServingTerm != nil {
+			if missing := c.describeMissingCommits(id, seen); err == nil && missing != "" && c.ServingTerm != nil {
 				c.host.StopServing()
 				c.pending = &attempt{}
 				c.proposeLoss(missing)
@@ -39,14 +83,19 @@ func (c *Controller) proposeLoss(description string) {
 	c.pending.isLossProposed = c.Propose(&state.Command{Kind: state.CommandRecordLoss, Loss: description}, nil) == nil
 }
 
-// AdmitRejoinQuery records what a rejoining sequencer says about itself, and reports whether Raft may respond.
+// AdmitRejoinQuery records what a rejoining sequencer has applied, and reports whether Raft may respond.
+// In a restore it always may: FilterRejoinResponse keeps two conflicting copies apart.
 func (c *Controller) AdmitRejoinQuery(from cluster.NodeID, query *protocol.QueryGate) bool {
-	sender := c.Peers.GetPeer(from)
-	sender.IsMajorityInPlace, sender.RejoinPoint = query.IsMajorityInPlace, query.Applied
-	if query.Origin != protocol.OriginInPlace {
-		sender.Report.Origin = query.Origin
+	c.Peers.GetPeer(from).RejoinPoint = query.Applied
+	return c.IsRestorePending() || c.mayRespondToRejoin(query)
+}
+
+// FilterRejoinResponse makes a voter count as empty if its copy has commits that a restore from this node's copy discards.
+func (c *Controller) FilterRejoinResponse(response *protocol.GateResponse) *protocol.GateResponse {
+	if c.IsRestorePending() && c.isLostPoint(response.Point) {
+		return &protocol.GateResponse{Query: response.Query, Term: response.Term, Incarnations: response.Incarnations}
 	}
-	return c.mayRespondToRejoin(query)
+	return response
 }
 
 // AdmitRaftMessage is false for a voter with lost commits. An override lets it rejoin without a response.
@@ -57,14 +106,15 @@ func (c *Controller) AdmitRaftMessage(from cluster.NodeID) bool {
 // mayRespondToRejoin keeps a voter with lost commits from rejoining, so that no leader overwrites them.
 // Without a leader this sequencer may only lag, and cannot catch up before that voter has passed.
 func (c *Controller) mayRespondToRejoin(query *protocol.QueryGate) bool {
-	isStopped := c.State.Loss != "" && c.State.View.HistoryID == c.Views.Get().HistoryID
+	isStopped := c.State.Loss != ""
 	return c.State.Terms.IncludesPoint(query.Applied) ||
 		!isStopped && !c.State.Terms.ExcludesPoint(query.Applied) && (c.Leadership.Leader == 0 || !c.raft.GetStatus().IsCurrent)
 }
 
 // isLostPoint reports whether point is not in the state, and is not among the commands that may follow it either.
 func (c *Controller) isLostPoint(point protocol.CommitPoint) bool {
-	isStopped := c.State.Loss != "" && c.pending != nil && !c.pending.isTermBegun
+	mayBeFollowed := c.pending == nil && !c.IsRestorePending() || c.pending != nil && c.pending.isTermBegun
+	isStopped := c.State.Loss != "" && !mayBeFollowed
 	return c.State.Terms.ExcludesPoint(point) || isStopped && !c.State.Terms.IncludesPoint(point)
 }
 
@@ -73,10 +123,10 @@ func (c *Controller) DescribeHistoryWait() string {
 	switch {
 	case c.pending != nil:
 		return c.pending.waitReason
+	case c.IsRestorePending():
+		return "it has yet to apply the restore"
 	case c.State.Loss != "":
 		return describeLoss(c.State.Loss)
-	case !c.IsStateServable():
-		return "it has yet to apply the restore"
 	case c.State.Terms.Progress.Last.TermID == 0 && c.Leadership.Leader != 0:
 		return "the first leader waits for the members to join the history"
 	}

@@ -28,10 +28,9 @@ func NewHistoryGuard(env *controller.Environment, raft RaftMember) *HistoryGuard
 // applies it alone, and then exchanges Raft messages only with the sequencers that have taken it too.
 func (g *HistoryGuard) RecognizeHistory(offered *cluster.View) {
 	switch views := g.Views; {
-	case views.Get().HistoryID == offered.HistoryID || offered.HistoryID == "":
+	case views.Get().HistoryID != "" || offered.HistoryID == "":
 	case g.hasUnappliedHistoryID(offered.HistoryID):
 		views.Update(offered)
-	case views.Get().HistoryID != "":
 	case slices.ContainsFunc(g.State.View.BootstrapIDs, func(id string) bool { return slices.Contains(offered.BootstrapIDs, id) }):
 		views.Update(offered) // this disk is from the start of that history, not from a later bootstrap
 	case g.State.View.Version == 0:
@@ -55,7 +54,7 @@ func (g *HistoryGuard) hasUnappliedHistoryID(historyID string) bool {
 // CheckHistoryID refuses a state of another bootstrap than the process's, whose ID is all that the peers can check.
 func (g *HistoryGuard) CheckHistoryID() error {
 	stored, expected := g.State.View.HistoryID, g.Views.Get().HistoryID
-	if stored == "" || expected == "" || cluster.HaveSameRoot(stored, expected) {
+	if stored == "" || expected == "" || cluster.GetHistoryRoot(stored) == cluster.GetHistoryRoot(expected) {
 		return nil
 	}
 	return fmt.Errorf("the Raft state is of history %s, but the data directory is marked with history %s; empty that directory",
@@ -65,14 +64,15 @@ func (g *HistoryGuard) CheckHistoryID() error {
 // ErrRestoreMissed is the error of Machine.Process after which the owner must start the sequencer on an empty storage.
 var ErrRestoreMissed = errors.New("the Raft state may hold commits that a restore has discarded")
 
-// CheckRestoreLogged fails if the process has joined a restored history, and the Raft log does not lead to it. Raft cannot
+// CheckRestoreLogged fails if the restore has committed, and the Raft log does not lead to it. Raft cannot
 // compare such a log with the others, because a restore reuses terms and indexes. It is not needed either: a majority of the
 // voters has logged the restore, and every entry before it.
 func (g *HistoryGuard) CheckRestoreLogged() error {
-	stored, expected := g.State.View, g.Views.Get().HistoryID
-	if stored.HistoryID == expected || stored.Version == 0 || expected == cluster.GetHistoryRoot(expected) {
+	known := g.Views.Get()
+	if known.IsRestorePending || known.Version == 0 || !g.IsRestorePending() {
 		return nil
 	}
+	stored, expected := g.State.View, known.HistoryID
 	if expected != g.loggedHistoryID && !g.hasUnappliedHistoryID(expected) {
 		return fmt.Errorf("%w: it is of history %q, and the cluster has history %s", ErrRestoreMissed, stored.HistoryID, expected)
 	}

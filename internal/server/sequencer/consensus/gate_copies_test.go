@@ -20,7 +20,7 @@ func restoreCopiesOfSpares(t *testing.T, g *group) (survivor *member, spares []*
 		spare := g.addMember()
 		replaced.crash()
 		copies[spare], copies[replaced] = spare.storage.Clone(), replaced.storage.Clone()
-		spare.wasSpare, spares = true, append(spares, spare)
+		spares = append(spares, spare)
 		spare.start()
 		changeMembership(t, g, AddLearner, spare)
 		changeMembership(t, g, PromoteLearner, spare)
@@ -31,7 +31,7 @@ func restoreCopiesOfSpares(t *testing.T, g *group) (survivor *member, spares []*
 	copies[survivor] = survivor.storage.Clone()
 	for _, m := range g.members {
 		m.replaceDisk(copies[m])
-		m.origin = protocol.OriginCopy
+		m.origin = protocol.OriginRestored
 	}
 	return survivor, spares
 }
@@ -57,24 +57,49 @@ func TestCopiesOfSparesWaitIfNoVoterHasLoggedTheMembership(t *testing.T) {
 	}
 }
 
-func TestEmptyMajorityWaitsUnlessItIsCopiesOfSpares(t *testing.T) {
-	for name, alter := range map[string]func(survivor, spare *member){
-		"the voter with data runs in place": func(survivor, _ *member) { survivor.origin = protocol.OriginInPlace },
-		"the directories are empty":         func(_, spare *member) { spare.origin = protocol.OriginEmpty },
-		"the copies were voters":            func(_, spare *member) { spare.wasSpare = false },
+func TestEmptyMajorityOfARestoreWaitsIfItHasNoCopies(t *testing.T) {
+	g := newGroup(1, 3)
+	survivor, spares := restoreCopiesOfSpares(t, g)
+	for _, spare := range spares {
+		spare.origin = protocol.OriginEmpty
+	}
+	g.startAll()
+	g.runFor(10 * time.Second)
+	require.Nil(t, g.findLeader())
+	require.Contains(t, survivor.node.GetStatus().Waiting, "a majority of the voters, have no data")
+	survivor.node.OverrideGate()
+	require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
+}
+
+func TestVotersOnCopiesElectNoLeaderWithoutAnOriginalMajority(t *testing.T) {
+	const original, copied, empty = protocol.OriginInPlace, protocol.OriginCopy, protocol.OriginEmpty
+	for _, test := range []struct {
+		origins                     [3]protocol.DirectoryOrigin
+		elects, electsAfterOverride bool
+	}{
+		{[...]protocol.DirectoryOrigin{copied, original, original}, true, true},
+		{[...]protocol.DirectoryOrigin{copied, copied, original}, false, true},
+		{[...]protocol.DirectoryOrigin{copied, empty, original}, false, true},
+		{[...]protocol.DirectoryOrigin{copied, empty, empty}, false, false},
+		{[...]protocol.DirectoryOrigin{copied, copied, copied}, false, false},
 	} {
-		t.Run(name, func(t *testing.T) {
-			g := newGroup(1, 3)
-			survivor, spares := restoreCopiesOfSpares(t, g)
-			for _, spare := range spares {
-				alter(survivor, spare)
+		g := newGroup(1, 3)
+		startLoadedGroup(t, g)
+		for index, m := range g.members {
+			m.crash()
+			m.origin = test.origins[index]
+			if m.origin == empty {
+				m.replaceDisk(raftstoretest.NewMemoryStorage())
 			}
-			g.startAll()
-			g.runFor(10 * time.Second)
-			require.Nil(t, g.findLeader())
-			require.Contains(t, survivor.node.GetStatus().Waiting, "a majority of the voters, have no data")
-			survivor.node.OverrideGate()
-			require.True(t, g.waitForConvergence(time.Minute), g.describeMembers())
-		})
+		}
+		g.startAll()
+		g.runFor(5 * time.Second)
+		require.Equal(t, test.elects, g.findLeader() != nil, test)
+		if !test.elects {
+			require.Contains(t, g.members[0].node.GetStatus().Waiting, "cutlog cluster restore-copies")
+		}
+		g.members[0].node.OverrideGate()
+		g.runFor(5 * time.Second)
+		require.Equal(t, test.electsAfterOverride, g.findLeader() != nil, test)
 	}
 }
