@@ -51,6 +51,11 @@ Git now always reports the move as a conflict, so both paths are known.
 A merge of up to 4,096 files is one change. If it loses, only its files are merged again, with the previous result as the other side. A larger or interrupted import is planned again from the position of its start record, without the paths that it has written.
 That made the rollback unnecessary. The start record names the chosen side, since a rerun otherwise met the conflicts that the first run had resolved.
 
+## The next export
+
+While agents save, every import is mixed, and an export after a mixed import wrote and verified the whole tree: 102 s for 2,000,000 files. It now starts from the tree of the last exact import, if the repository has it.
+The first version then also sent `deleteall` when it skipped an unfinished import, at which `git fast-import` 2.39 crashes. Three of 32 further seeds of the model found that.
+
 ## Numbers
 
 `scripts/bench-import-merge.sh`, on 4 cores of a shared machine that ran the cluster, the load and the import. These are single runs, and indicative.

@@ -189,3 +189,15 @@ func TestInterruptedMergeOfManyFilesKeepsEveryEdit(t *testing.T) {
 	f.runCommand(0, "export . --branch night")
 	require.Equal(t, "renamed\nx\ny", f.runGit("diff", "--name-only", "main", "night"))
 }
+
+func TestExportSkipsAnUnfinishedImportThatFollowsAMixedOne(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"before": "2"})
+	f.commitEdits(tree{"b": "3"})
+	f.runCommand(0, "import .")
+	f.commitEdits(tree{"c": "4"})
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
+	f.SaveFiles("agent", tree{"after": "5"})
+	f.requireRefusedPartialExport()
+	require.Equal(t, "after\nbefore", f.runGit("diff", "--name-only", "main^", "night"))
+}

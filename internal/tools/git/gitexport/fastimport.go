@@ -92,18 +92,20 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 	}
 	source := r.store.NewSnapshot(parent.head.Position)
 	discardsParent := source.Position() == 0 && parent.commit != ""
-	if discardsParent && r.trusted.commit != "" {
+	if discardsParent {
+		source = r.store.NewSnapshot(r.trusted.head.Position)
+	}
+	followsSkip := r.tipSkipsImport && parent.commit != ""
+	// fast-import crashes at a deleteall that follows the replacement of the root, so the stream has only one of them.
+	if source.Position() == 0 || followsSkip || r.lineage.IsPartial(source.Position()) || r.lineage.IsPartial(planned.head.Position) {
+		source, discardsParent = r.store.NewSnapshot(0), parent.commit != ""
+		fmt.Fprint(stream, "deleteall\n")
+	} else if discardsParent {
 		treeID, err := r.DescribeObject(ctx, r.trusted.commit+"^{tree}", "%(objectname)")
 		if err != nil {
 			return err
 		}
-		source = r.store.NewSnapshot(r.trusted.head.Position)
 		fmt.Fprintf(stream, "M 040000 %s \"\"\n", treeID)
-	}
-	followsSkip := r.tipSkipsImport && parent.commit != ""
-	if source.Position() == 0 || followsSkip || r.lineage.IsPartial(source.Position()) || r.lineage.IsPartial(planned.head.Position) {
-		source, discardsParent = r.store.NewSnapshot(0), parent.commit != ""
-		fmt.Fprint(stream, "deleteall\n")
 	}
 	differences := r.listExportedDifferences(ctx, source, planned.head.Position)
 	var extraEntries []client.Entry
