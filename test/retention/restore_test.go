@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -129,6 +130,16 @@ func checkHTTPClientsAreRefused(t *testing.T, c *testcluster.Cluster, historyID 
 		require.Error(t, err)
 		require.Contains(t, string(output), "history_mismatch")
 	})
+	t.Run("python writes a tag in its first request", func(t *testing.T) {
+		const script = "import cutlog; cutlog.Client().set_tag('first', 0); cutlog.Client().delete_tag('first')"
+		command := exec.Command(testcluster.FindProgram(t, "python3"), "-B", "-c", script)
+		command.Dir, command.Env = filepath.Join(testcluster.GetModuleRoot(), "python"), c.GetEnvironment()
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+	_, refusal, err := failovertest.SendRequest(t, http.MethodDelete, c.Servers[0]+"/v1/tags/absent", "")
+	require.NoError(t, err)
+	require.Contains(t, refusal, "needs the header")
 }
 
 func TestRestoredCopyOfADevDirectoryContinuesOnlyItsOwnArchive(t *testing.T) {

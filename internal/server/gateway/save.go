@@ -40,7 +40,7 @@ func newSaveService(environment *node.Environment, s *service) *saveService {
 func (s *saveService) registerRoutes(environment *node.Environment) {
 	environment.Handle("GET /v1/agents/{agent}", auth.Reader, s.serveEpoch)
 	environment.Handle("POST /v1/agents/{agent}/open", auth.Writer, s.serveOpen)
-	environment.Handle("PUT /v1/agents/{agent}/changes/{sequence}", auth.Writer, s.serveSave)
+	environment.Handle("PUT /v1/agents/{agent}/changes/{sequence}", auth.Writer, requireHistoryHeader(environment.Views, s.serveSave))
 	environment.Handle("GET /v1/agents/{agent}/changes/{sequence}", auth.Reader, s.serveReceipt)
 }
 

@@ -131,6 +131,11 @@ func (p *process) watchViews(ctx context.Context, stop context.CancelCauseFunc) 
 				p.Logger.Warn("cannot save the cluster view", "error", err)
 			}
 		}
+		if directory := p.options.ClusterFileDirectory; directory != "" && view.HistoryID != "" {
+			if err := writeHistoryRecord(directory); err != nil {
+				p.Logger.Warn("cannot record the history beside the cluster file", "error", err)
+			}
+		}
 		if credentials := p.options.Credentials; credentials != nil {
 			if err := auth.RecordRevocations(credentials.Directory, view.RevokedTokens); err != nil {
 				p.Logger.Warn("cannot record the revoked tokens with the host's credentials", "error", err)

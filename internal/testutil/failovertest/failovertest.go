@@ -17,12 +17,18 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 func SendRequest(t *testing.T, method, url, body string) (statusCode int, responseBody string, err error) {
 	request, err := http.NewRequestWithContext(testcluster.NewContext(t), method, url, strings.NewReader(body))
 	require.NoError(t, err)
+	if method == http.MethodPut {
+		if err := setHistoryHeader(request); err != nil {
+			return 0, "", err
+		}
+	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return 0, "", err
@@ -30,6 +36,20 @@ func SendRequest(t *testing.T, method, url, body string) (statusCode int, respon
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
 	return response.StatusCode, string(data), err
+}
+
+// setHistoryHeader names the history that the server of request holds now.
+func setHistoryHeader(request *http.Request) error {
+	probe, err := http.NewRequestWithContext(request.Context(), http.MethodGet, request.URL.Scheme+"://"+request.URL.Host+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(probe)
+	if err != nil {
+		return err
+	}
+	request.Header.Set(transport.HistoryHeader, response.Header.Get(transport.HistoryHeader))
+	return response.Body.Close()
 }
 
 // WaitForResponse repeats a request until its response has expectedCode and contains expectedText.
