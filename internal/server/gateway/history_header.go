@@ -2,11 +2,18 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
+
+// needsHistoryHeader reports whether the pattern of a route is that of a tag write or of a collection.
+func needsHistoryHeader(pattern string) bool {
+	method, path, _ := strings.Cut(pattern, " ")
+	return method == http.MethodPut || method == http.MethodDelete || path == "/v1/gc"
+}
 
 // requireHistoryHeader wraps the handler of a write whose versions, positions or names may have been read in an earlier history.
 // The node runtime has already refused a header with another history ID.
