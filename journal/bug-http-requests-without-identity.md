@@ -28,4 +28,4 @@ Such a history now refuses a save, a tag write or a `gc` without the header. A f
 - A record in the user's cache directory, by port, would cover a `dev` directory that was deleted whole. It was rejected: every second trial on a machine would refuse plain `curl`, for a reason that is nowhere in the cluster's files.
 - The Python client's first request can be a tag write. It repeats that once with the ID from the refusal.
 
-**Tests.** `TestHistoryThatFollowsAnotherRefusesWritesWithoutItsHeader`; as an expected failure, `TestKnownIssueLateUnconditionalOpenFencesTheLiveWriter`.
+**Tests.** `TestHistoryThatFollowsAnotherRefusesWritesWithoutItsHeader`, `TestLateUnconditionalOpenFencesTheLiveWriter`.

@@ -12,8 +12,8 @@
 
 **Rejected.** A majority vote: the old release published the first header that was reported, often the minority's. Waiting for a dead log server: that would block the rebuild of every upgraded cluster, broken writer or not.
 
-**Still open.** If every resolver's history is lost, and the replicas with the published record are replaced or silent for 10 s, nothing shows the split. A history hash in the sequencers would, but only at the end of a rebuild, and with no record left to repair it.
+**What that left open.** If every resolver's history was lost, and the replicas with the published record were replaced or silent for 10 s, nothing showed the split. [The anchor](history-anchor.md) closed that, and the comparison now runs only without one.
 
 **Cost.** A rebuild from the logs reads the old headers four times, and waits 10 s if any log server is down.
 
-**Tests.** `TestRebuildTakesASplitRecordFromAPeersHistory`, `TestRebuildStopsAtASplitRecordUntilItsReplicasAgree`, `TestUnhashedRecordsAreRebuiltWithoutOneLogServer`, `TestKnownIssueRebuildWithoutAnyCopyOfASplitRecordChangesOutcomes`.
+**Tests.** `TestRebuildTakesASplitRecordFromAPeersHistory`, `TestRebuildWithoutAnAnchorStopsAtASplitRecordUntilItsReplicasAgree`, `TestUnhashedRecordsAreRebuiltWithoutOneLogServer`, `TestRebuildWithoutAnyCopyOfASplitRecordIsRefusedUntilItIsAccepted`.

@@ -12,11 +12,11 @@ It still prefers a responsive peer's history, and otherwise compares the replica
 **Rejected.** Exempting every substitute: in a restore whose resolvers start 10 s after the indexers, it would change the outcome of a split record.
 Exempting every resolver whose indexer is ahead: during a restore, the peer that feeds the indexer may only be slow to respond.
 
-**Still open.** An empty indexer cannot tell whether the restore is over, so it waits until the dead resolvers are being removed. The sequencers would have to record that.
+**What that left open.** An empty indexer could not tell whether the restore was over, so it waited until the dead resolvers were being removed. [The anchor](history-anchor.md) has replaced this fix.
 
 **Cost.** If all resolvers fail for 10 s in the middle of the rebuild after a restore, the substitute takes the remaining unhashed changes from the logs.
 
-**Tests.** `TestIndexerSubstitutesForDeadResolversOfARestoredCluster`; `TestKnownIssueEmptySubstituteWaitsForDeadResolversOfARestoredCluster` shows the open case and the way around it.
+**Tests.** `TestIndexerSubstitutesForDeadResolversOfARestoredCluster`, `TestEmptyIndexerSubstitutesForDeadResolversOfARestoredCluster`.
 
 **The first fix was incomplete.** It read the live stream's position, which is 0 after a start until a resolver responds. Another tester (a model) restarted the indexer, and the wait returned.
 The stored slots now count too: `TestRestartedIndexerSubstitutesForDeadResolversOfARestoredCluster`.

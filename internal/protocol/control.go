@@ -13,6 +13,7 @@ var (
 	GetStatus        = defineCall[StatusRequest, cluster.Status](3, "GetStatus", getControlProfile)
 	OverrideGate     = defineCall[Empty, Empty](4, "OverrideGate", getControlProfile)
 	FinishRestore    = defineCall[ControlRequest, Empty](71, "FinishRestore", getControlProfile)
+	AcceptRebuild    = defineCall[ControlRequest, cluster.View](79, "AcceptRebuild", getControlProfile)
 	GetTag           = defineCall[ControlRequest, Tag](5, "GetTag", getControlProfile)
 	ListTags         = defineCall[Empty, Tags](6, "ListTags", func(*Empty) Profile { return Profile{Class: BulkClass} })
 	PutTag           = defineCall[ControlRequest, Empty](7, "PutTag", getControlProfile)

@@ -43,7 +43,8 @@ func TestEveryPositionInAResponseIsReportedByDecoding(t *testing.T) {
 		}
 		_, response := construct()
 		visitIntegers(reflect.ValueOf(response).Elem(), "", func(field reflect.Value, name string) {
-			if !positionFieldPattern.MatchString(name) {
+			// The view of a pending restore may have an anchor at a position that the restore drops.
+			if !positionFieldPattern.MatchString(name) || name == "Anchor.Position" {
 				return
 			}
 			fieldCount++

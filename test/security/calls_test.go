@@ -55,7 +55,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.GetStatus, auth.Reader), newCallRule(protocol.GetTag, auth.Reader),
 		newCallRule(protocol.ListTags, auth.Reader),
 		newCallRule(protocol.PutTag, auth.Writer), newCallRule(protocol.DeleteTag, auth.Writer),
-		newCallRule(protocol.PutImportTag, auth.Writer),
+		newCallRule(protocol.PutImportTag, auth.Writer), newCallRule(protocol.AcceptRebuild, auth.Admin),
 		newCallRule(protocol.AddNodes, auth.Admin), newCallRule(protocol.RemoveNode, auth.Admin),
 		newCallRule(protocol.RevokeToken, auth.Admin), newCallRule(protocol.MarkNodesStopped, auth.Admin),
 		newCallRule(protocol.FinishRestore, auth.Admin),

@@ -23,6 +23,7 @@ func startRestoredCluster(t *testing.T) *testcluster.Cluster {
 		waitUntilReady(t, member)
 	}
 	require.Equal(t, head, readHead(t, c))
+	waitForAnchor(t, c)
 	return c
 }
 
@@ -48,4 +49,15 @@ func TestRestartedIndexerSubstitutesForDeadResolversOfARestoredCluster(t *testin
 	}
 	result := c.Invoke(testcluster.Invocation{Arguments: []string{"put", "later", "--agent", "later", "--timeout", "1m"}, Stdin: "x"})
 	require.Zero(t, result.ExitCode, result.Stderr)
+}
+
+func TestEmptyIndexerSubstitutesForDeadResolversOfARestoredCluster(t *testing.T) {
+	t.Parallel()
+	c := startRestoredCluster(t)
+	head := readHead(t, c)
+	for _, resolver := range c.ListNodes(cluster.Resolver) {
+		resolver.Kill()
+	}
+	rebuildNodes(c.ListNodes(cluster.Indexer)...)
+	require.Equal(t, head, readHead(t, c))
 }

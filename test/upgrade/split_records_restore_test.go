@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +17,7 @@ import (
 
 func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 	t.Parallel()
-	c := testcluster.StartFromArchive(t, formatArchivePath("85212ec"))
+	c := startAnchoredCluster(t)
 	published := readHead(t, c)
 	replaceDisksInTurn(t, splitFirstChange(t, c)) // only the resolvers then have the published record
 	stopCluster := c.Stop
@@ -47,14 +46,18 @@ func TestRestoreKeepsThePublishedOutcomesOfASplitRecord(t *testing.T) {
 	}
 }
 
-// restoreWithoutLastResolver restores c with every other derived node empty. It returns the last one, for which they then wait.
-func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testcluster.Node {
+// restoreWithoutLastResolver restores a backup from before the upgrade, in which each of altered has another first record.
+// It empties every derived node but the last resolver, and returns that one, for which the others then wait.
+func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster, altered ...*testcluster.Node) *testcluster.Node {
 	resolvers := c.Connect(c.Token).Views.Get().ListResolvers()
 	derivedNodes := listDerivedNodes(c)
 	holder := derivedNodes[slices.IndexFunc(derivedNodes, func(member *testcluster.Node) bool {
 		return member.GetID() == resolvers[len(resolvers)-1]
 	})]
-	c.Stop()
+	revertToRelease(t, c)
+	for _, member := range altered {
+		alterFirstRecord(t, member)
+	}
 	c.RestoreCopies()
 	for _, member := range c.Nodes {
 		if member != holder && slices.Contains(derivedNodes, member) {
@@ -67,13 +70,7 @@ func restoreWithoutLastResolver(t *testing.T, c *testcluster.Cluster) *testclust
 		}
 	}
 	c.FinishRestore(holder.Name)
-	testcluster.WaitUntil(t, func() error { // the connections of c have the history ID from before the restore
-		status := c.Invoke(testcluster.Invocation{Arguments: []string{"status"}})
-		if !strings.Contains(status.Stdout, "position 1 waits for the resolver history of "+holder.Name+",") {
-			return fmt.Errorf("status is %s%s, expected a wait for %s", status.Stdout, status.Stderr, holder.Name)
-		}
-		return nil
-	})
+	waitForProblem(t, c, "position 1 waits for the resolver history of "+holder.Name+",")
 	return holder
 }
 
@@ -81,8 +78,7 @@ func TestRestoreTakesASplitRecordFromTheOnlyResolverWithACopy(t *testing.T) {
 	t.Parallel()
 	c := testcluster.StartFromArchive(t, formatArchivePath("85212ec"))
 	published := readHead(t, c)
-	replaceDisksInTurn(t, splitFirstChange(t, c))
-	holder := restoreWithoutLastResolver(t, c)
+	holder := restoreWithoutLastResolver(t, c, listFirstShard(t, c)...)
 	holder.Start()
 	for _, member := range c.Nodes {
 		waitUntilReady(t, member)

@@ -117,6 +117,12 @@ func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) err
 	return err
 }
 
+// AcceptRebuild replaces the hash of the view's anchor with historyHash, in hex.
+func (c *Client) AcceptRebuild(ctx context.Context, historyHash string) error {
+	_, err := c.changeView(ctx, protocol.AcceptRebuild, protocol.ControlRequest{Name: historyHash})
+	return err
+}
+
 // FinishRestore lets a pending restore drop every change after lastPosition.
 func (c *Client) FinishRestore(ctx context.Context, lastPosition uint64) error {
 	_, err := callLeader(ctx, c, protocol.FinishRestore, &protocol.ControlRequest{Position: lastPosition})

@@ -79,7 +79,7 @@ func (a *audit) compareReplicas(view *cluster.View) {
 			}
 			if member, _ := view.FindNode(server); differs && mismatch == nil {
 				mismatch = new(fmt.Sprintf("%s holds another change at position %d than this history, so a rebuild from the logs "+
-					`would stop there; see "Split records" in docs/operations.md`, member.Name, verified+1))
+					`may be refused; see "Split records" in docs/operations.md`, member.Name, verified+1))
 				a.mismatch.Store(mismatch)
 			}
 		}

@@ -15,27 +15,20 @@ import (
 const peerHistoryRetryInterval = 100 * time.Millisecond
 
 // A restore returns every resolver to position 0, so a peer that is not ahead may still have the only published header of an
-// unhashed change.
+// unhashed change. That matters only in copies without an anchor: with one, a wrong header is never served.
 
 func (r *instance) mayBeRestored() bool {
 	return cluster.IsRestoredHistoryID(r.environment.Views.Get().HistoryID) || r.environment.IsDirectoryUnconfirmed()
 }
 
-// isSubstituteAfterRestore reports whether this node substitutes for resolvers that had already fed its indexer beyond position.
-// A restore deletes the slots, so those resolvers failed after the restore, and are not merely late to it.
-func (r *instance) isSubstituteAfterRestore(view *cluster.View, position uint64) bool {
-	return slices.Contains(view.SubstituteResolvers, r.environment.Self.ID) &&
-		!r.environment.IsDirectoryUnconfirmed() && r.getIndexedPosition() > position
-}
-
 // copyAfterRestore reports whether it has copied a peer's history, or the instance has stopped.
-// Otherwise no peer can supply the next position, or the history is not a restored one.
+// Otherwise no peer can supply the next position, the history is not a restored one, or the anchor covers that position.
 func (r *instance) copyAfterRestore() bool {
-	for position := r.feed.position.Get(); r.mayBeRestored(); {
+	for position := r.feed.position.Get(); r.mayBeRestored() && !r.environment.Views.Get().IsAnchored(position+1); {
 		queried, view := r.listPossibleSources(), r.environment.Views.Get()
 		responsive := r.queryPeers(queried, math.MaxUint64)
 		for _, other := range queried { // the removal of a silent resolver ends only once the others have resolved the history
-			r.exhaustedPeers[other.ID] = view.IsDraining(other.ID) || r.isSubstituteAfterRestore(view, position)
+			r.exhaustedPeers[other.ID] = view.IsDraining(other.ID)
 		}
 		for _, other := range responsive {
 			isAhead := other.state.Position > position

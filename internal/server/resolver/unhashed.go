@@ -15,7 +15,7 @@ import (
 
 const maxComparedRangeCount = 512
 
-// unhashedVerifier admits a change that was cut without a running hash only if all of its replicas have the same header.
+// unhashedVerifier admits a change that has neither a running hash nor an anchor only if all of its replicas have the same header.
 // If they differ, only an existing history can tell which one was published, so the resolver waits to copy a peer's.
 type unhashedVerifier struct {
 	headers   *headerClient

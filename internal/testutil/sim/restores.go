@@ -283,6 +283,9 @@ func (s *simulation) checkRestoredNodes() error {
 }
 
 func (m *sequencerMachine) checkRestoredState(expectedHead uint64, expectedTags []string) error {
+	if position := m.GetAppliedView().Anchor.Position; position > expectedHead {
+		return fmt.Errorf("the anchor is at position %d, after the head %d", position, expectedHead)
+	}
 	if head := m.GetAppliedPosition(); head != expectedHead {
 		return fmt.Errorf("its head is %d, expected %d", head, expectedHead)
 	}

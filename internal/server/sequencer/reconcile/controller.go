@@ -83,6 +83,7 @@ func (c *Controller) Tick() {
 		c.reconcileJoiningVoters()
 		c.raiseClusterVersion()
 		c.reconcileLatestTag()
+		c.advanceAnchor()
 		c.Groups.reconcileGroups()
 		c.resolvers.promoteResolvers()
 		c.resolvers.reconcileSubstitutes()

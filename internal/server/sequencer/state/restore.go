@@ -30,6 +30,9 @@ func (s *State) applyRestore(store raftstore.Transaction, restore *Command) erro
 		s.writeLog(store, log)
 	}
 	s.staleLogs, s.StoredCut, s.LastSegment, s.View = nil, s.LastCut, restore.Segment, restore.View
+	if s.View.Anchor.Position > s.LastPosition {
+		s.View.Anchor = cluster.Anchor{}
+	}
 	s.writeCounters(store)
 	s.writeRow(store, []byte{prefixView}, s.View)
 	s.setLoss(store, "")
