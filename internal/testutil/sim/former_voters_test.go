@@ -9,8 +9,8 @@ import (
 )
 
 var formerVoterMutations = []mutation{
-	{"voters on copies commit inherited entries while they wait", "server/sequencer/consensus/node.go",
-		"if n.mustDelayCommit(message) {", "if false {"},
+	{"voters on copies elect a deposed leader", sequencerDirectory + "consensus/gate_copies.go",
+		"len(copies)+emptyCount > len(membership.Voters)/2", "emptyCount < 0"},
 }
 
 // Few seeds isolate the leader while it has an uncommitted view.

@@ -198,6 +198,9 @@ func (s *simulation) finishRestore(expectedHead uint64) (isAccepted bool) {
 		if !isRunning || !strings.Contains(m.GetHealth().Detail, "finish-restore") {
 			continue
 		}
+		if strings.Contains(m.GetHealth().Detail, "no report from") { // every member is starting
+			continue
+		}
 		p.execute(func() {
 			m.FinishRestore(&protocol.ControlRequest{Position: expectedHead + 1}, func(err error) {
 				if err == nil {

@@ -14,7 +14,10 @@ func TestRestoreWaitsForLostContent(t *testing.T) {
 		later.waitForOutcome(later.submitSave())
 		backup := s.takeRollingBackup()
 		for _, p := range s.listNodes(cluster.LogServer) {
-			backup[p].storage.(logStorage).Damage(lost.Segment, lost.Sequence)
+			image := backup[p]
+			image.storage.(logStorage).Damage(lost.Segment, lost.Sequence)
+			image.witness.IsFinal = true // so that the missing record is the only cause to wait
+			backup[p] = image
 		}
 		s.restoreBackup(backup, lost.Position-1)
 	})
