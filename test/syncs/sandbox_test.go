@@ -2,6 +2,8 @@ package syncs
 
 import (
 	"encoding/binary"
+	"os/exec"
+	"regexp"
 	"testing"
 	"unicode/utf16"
 
@@ -23,24 +25,42 @@ func TestCheckoutAcceptsANewVolumeAndNeverSavesItsRecoveryDirectory(t *testing.T
 	require.Empty(t, f.Run("ls"))
 }
 
+func encodeUTF16(order binary.AppendByteOrder, text string) (encoded []byte) {
+	for _, unit := range utf16.Encode([]rune(text)) {
+		encoded = order.AppendUint16(encoded, unit)
+	}
+	return encoded
+}
+
 func TestIgnoreFileInUTF16Works(t *testing.T) {
 	f := startFixture(t)
-	encodeText := func(order binary.AppendByteOrder, text string) (encoded []byte) {
-		for _, unit := range utf16.Encode([]rune(text)) {
-			encoded = order.AppendUint16(encoded, unit)
-		}
-		return encoded
-	}
 	directory := f.CreateCheckout()
 	campaigntest.EditFiles(t, directory, tree{"clé": secret, ".env": secret, "source": "1"})
 	for _, path := range []string{".gitignore", ".cutlog/exclude"} {
 		for _, content := range [][]byte{
-			encodeText(binary.LittleEndian, "\ufeffclé\r\n.env\r\n"), encodeText(binary.BigEndian, "\ufeffclé\n.env"),
-			append([]byte("clé\n"), encodeText(binary.LittleEndian, ".env\r\n")...),
+			encodeUTF16(binary.LittleEndian, "\ufeffclé\r\n.env\r\n"), encodeUTF16(binary.BigEndian, "\ufeffclé\n.env"),
+			append([]byte("clé\n"), encodeUTF16(binary.LittleEndian, ".env\r\n")...),
 		} {
 			campaigntest.EditFiles(t, directory, tree{path: string(content)})
 			require.Regexp(t, "^(added    .gitignore\n)?added    source\n$", f.RunIn(directory, 0, "changes").Stdout, "%q", content)
 		}
 		campaigntest.EditFiles(t, directory, tree{path: absent})
+	}
+}
+
+func TestAdvisedExclusionKeepsTheEncodingOfTheExcludeFile(t *testing.T) {
+	if _, err := exec.LookPath("iconv"); err != nil {
+		t.Skip("needs iconv")
+	}
+	f := startFixture(t)
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		f.SaveFiles("setup", tree{".gitignore": ".env\n"})
+		directory := f.CreateCheckout()
+		campaigntest.EditFiles(t, directory, tree{".env": secret, "notes": "1", ".cutlog/exclude": string(encodeUTF16(order, "\ufeffnotes"))})
+		f.SaveFiles("other", tree{".gitignore": absent})
+		f.RunIn(directory, 0, "sync")
+		campaigntest.EditFiles(t, directory, tree{"copié": secret})
+		runShell(t, directory, regexp.MustCompile("`(printf [^`]*)`").FindStringSubmatch(f.RunIn(directory, 1, "save").Stderr)[1])
+		require.Equal(t, "nothing to save\n", f.RunIn(directory, 0, "save").Stdout)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
@@ -15,13 +16,17 @@ const maxAdvisedPaths = 10
 var patternMetacharacter = regexp.MustCompile(`[\\*?[ ]`)
 
 // formatInclusionAdvice names the command that repeats the save of options with paths included, and the command that leaves them out.
-func formatInclusionAdvice(paths []string, options SaveOptions) string {
+// That one keeps the encoding of excludes, the content of excludeFile.
+func formatInclusionAdvice(paths []string, options SaveOptions, excludes []byte) string {
 	advisedPaths := paths[:min(len(paths), maxAdvisedPaths)]
 	options.IncludedPaths = slices.Concat(options.IncludedPaths, advisedPaths)
 	var patterns []string
 	lineBreaks := strings.NewReplacer("\n", "?", "\r", "?") // a pattern cannot contain them
 	for _, path := range advisedPaths {
 		patterns = append(patterns, gitformat.QuoteShellWord("/"+lineBreaks.Replace(patternMetacharacter.ReplaceAllString(path, `\$0`))))
+	}
+	if encoding := pathrules.GetUTF16Encoding(excludes); encoding != "" {
+		patterns = append(patterns, "| iconv -f UTF-8 -t "+encoding)
 	}
 	advice := fmt.Sprintf("in the checkout's root, run `cutlog save %s` to publish, or `printf '%%s\\n' '' %s >> %s` to omit",
 		formatSaveArguments(options), strings.Join(patterns, " "), excludeFile)

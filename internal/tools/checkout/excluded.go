@@ -58,7 +58,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			return nil
 		})
 	})
-	return excludedPaths, errors.Join(err, checkPossibleCopies(possibleCopies, SaveOptions{}))
+	return excludedPaths, errors.Join(err, withheld.rules.checkPossibleCopies(possibleCopies, SaveOptions{}))
 }
 
 // ListTrackedFiles maps the paths below directory that its checkout tracks, relative to directory, to their entries.

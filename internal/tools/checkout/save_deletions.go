@@ -97,11 +97,11 @@ func (d *deletionCheck) findOmission() (*Omission, error) {
 func (d *deletionCheck) checkOmissions(ctx context.Context, store *client.Client) error {
 	description, err := d.describeDoubtfulDeletion(ctx, store)
 	if err != nil || description == "" {
-		return cmp.Or(err, checkPossibleCopies(d.changes.Skipped, d.options))
+		return cmp.Or(err, d.changes.rules.checkPossibleCopies(d.changes.Skipped, d.options))
 	}
 	advised := d.options
 	advised.AllowDeletions = true
-	if err := checkPossibleCopies(d.changes.Skipped, advised); err != nil {
+	if err := d.changes.rules.checkPossibleCopies(d.changes.Skipped, advised); err != nil {
 		return fmt.Errorf("%s, so the save needs --allow-deletions; and %w", description, err)
 	}
 	return fmt.Errorf("%s; if the deletions that `cutlog changes` lists are intended, run `cutlog save %s` in the checkout's root",

@@ -235,7 +235,7 @@ func (w *withheldSet) listChangedEntries() (map[string]withheldEntry, error) {
 }
 
 // checkPossibleCopies refuses a save whose scan has skipped a possible copy.
-func checkPossibleCopies(skipped []Omission, options SaveOptions) error {
+func (f *ruleFiles) checkPossibleCopies(skipped []Omission, options SaveOptions) error {
 	var copyPaths []string
 	for _, omission := range skipped {
 		if omission.Reason == reasonPossibleCopy {
@@ -246,5 +246,5 @@ func checkPossibleCopies(skipped []Omission, options SaveOptions) error {
 		return nil
 	}
 	return fmt.Errorf("%s has the name or the content of a withheld path, which was ignored until the rules changed; %s",
-		gitformat.QuotePath(copyPaths[0]), formatInclusionAdvice(copyPaths, options))
+		gitformat.QuotePath(copyPaths[0]), formatInclusionAdvice(copyPaths, options, f.excludes))
 }

@@ -36,12 +36,23 @@ func (s Scope) AddPatterns(content []byte) Scope {
 	return s
 }
 
+// GetUTF16Encoding returns "UTF-16LE" or "UTF-16BE" if content starts with that byte order mark, and otherwise "".
+func GetUTF16Encoding(content []byte) string {
+	switch {
+	case bytes.HasPrefix(content, []byte{0xff, 0xfe}):
+		return "UTF-16LE"
+	case bytes.HasPrefix(content, []byte{0xfe, 0xff}):
+		return "UTF-16BE"
+	}
+	return ""
+}
+
 // convertFromUTF16 accepts what the > and >> of Windows PowerShell write. Without it, such a file would ignore nothing.
 func convertFromUTF16(content []byte) []byte {
 	var order binary.ByteOrder = binary.LittleEndian
-	if bytes.HasPrefix(content, []byte{0xfe, 0xff}) {
+	if encoding := GetUTF16Encoding(content); encoding == "UTF-16BE" {
 		order = binary.BigEndian
-	} else if !bytes.HasPrefix(content, []byte{0xff, 0xfe}) {
+	} else if encoding == "" {
 		if bytes.Contains(content, []byte("\x00\n")) { // lines without a byte order mark, whose ASCII is recoverable
 			return bytes.ReplaceAll(content, []byte{0}, nil)
 		}
