@@ -52,6 +52,15 @@ So the merged file is created first and the old one deleted afterwards, with the
 A new file is not moved with its directory, because git's rule for that is a majority vote. It is a conflict. A bisection to a position before the directory existed looks the same,
 so the conflict is recorded without a report, and ends if the directory returns. Without that record, a directory that was moved during the bisection went unnoticed.
 
+## Rebasing
+
+`save --rebase` repeats a sync and a save with nobody reading the output in between. So it stops wherever that sync changes what the save means.
+The first version stopped only at conflicts. When a rule arrived that ignored a new file, it published the rest of the change and exited with 0.
+
+It also compared the asserted versions after its sync. The checkout then had the new version, so repeating the command passed the assertion. It now compares them with the head before the sync.
+
+A deletion whose file was renamed out of the prefixes cannot be a conflict, because neither path has a file or a base. Keeping it deferred would warn on every command until the prefix is added, so it is reported once.
+
 ## Cost
 
 The rules removed 1,579 lines of the package and added 1,426, apart from tests. I expected a far larger net loss. But following renames, the conflicts of new files and the preflight are new behaviour,

@@ -62,7 +62,12 @@ func newSaveCommand() *cobra.Command {
 		if err := releaseCheckout(local, err); err != nil {
 			return err
 		}
-		return printSaveResult(command, result, *flags.asJSON)
+		if result.Synced == nil {
+			return printSaveResult(command, result, *flags.asJSON)
+		}
+		warnAboutPreserved(command, result.Synced.Preserved)
+		err = printSaveResult(command, result, *flags.asJSON) // a conflict, because the last attempt lost
+		return &acknowledgedError{err, func() error { return markSyncReported(local.GetDirectory(), result.Synced) }}
 	}
 	return command
 }
@@ -93,6 +98,10 @@ func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {
 func printSaveResult(command *cobra.Command, result *checkout.SaveResult, asJSON bool) error {
 	warnAboutSkipped(command, result.Skipped)
 	reportRecoveredSave(command, result.Recovered)
+	warnAboutRenames(command, result.Renamed)
+	for _, cause := range result.StopCauses {
+		command.PrintErrf("cutlog: the rebase stopped at %s: %s\n", quoteText(cause.Path), cause.Reason)
+	}
 	if len(result.Unresolved) > 0 {
 		return newCheckoutConflictError("nothing was saved, because conflicts are unresolved", result.Unresolved, nil)
 	}

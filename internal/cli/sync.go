@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -104,18 +105,17 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 	if err := releaseCheckout(local, err); err != nil {
 		return err
 	}
-	warnAboutSkipped(f.command, result.Skipped)
+	skipped := slices.Concat(result.Skipped, result.DroppedDeletions)
+	warnAboutSkipped(f.command, skipped)
 	warnAboutSkipped(f.command, result.Undecodable)
 	warnAboutSkipped(f.command, result.Withheld)
 	warnAboutPreserved(f.command, result.Preserved)
-	for _, rename := range result.Renamed {
-		f.command.PrintErrf("cutlog: the store renamed %s to %s, and your edit moved with it\n", quoteText(rename.From), quoteText(rename.To))
-	}
+	warnAboutRenames(f.command, result.Renamed)
 	if *f.asJSON {
 		err = printJSON(f.command, map[string]any{
 			"from": result.From, "position": result.To, "written": result.WrittenCount, "deleted": result.DeletedCount,
 			"merged": mapSlice(result.MergedPaths, change.NewJSONPath), "conflicts": mapSlice(result.Conflicts, newConflictNote),
-			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(result.Skipped, newOmissionNote),
+			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(skipped, newOmissionNote),
 			"preserved": mapSlice(result.Preserved, newOmissionNote), "withheld": mapSlice(result.Withheld, newOmissionNote),
 			"undecodable": mapSlice(result.Undecodable, newOmissionNote),
 			"renamed": mapSlice(result.Renamed, func(rename checkout.Rename) map[string]change.JSONPath {

@@ -147,3 +147,19 @@ func TestNewFileInADirectoryWhoseRemovalTheCheckoutSavedIsNoConflict(t *testing.
 	f.RunIn(directory, 0, "sync")
 	f.RunIn(directory, 0, "save")
 }
+
+func TestSyncReportsADeletionThatCannotFollowARename(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"src/leaving": "1", "src/replacing": "2", "src/replaced": "3", "src/moved": "4"})
+	directory := f.CreateCheckout("--prefix", "src")
+	campaigntest.EditFiles(t, directory, tree{"src/leaving": absent, "src/replacing": absent, "src/moved": absent, "src/same": "4"})
+	f.SaveFiles("other", tree{"src/leaving": absent, "lib/left": "1", "src/replaced": absent, "src/moved": absent, "src/same": "4"})
+	f.SaveFiles("other", tree{"src/replacing": absent, "src/replaced": "2"})
+	require.Regexp(t, "^cutlog: skipped src/leaving: .* to lib/left.*\ncutlog: skipped src/replacing: .* to src/replaced.*\n$",
+		f.RunIn(directory, 0, "sync").Stderr)
+	require.Empty(t, f.RunIn(directory, 0, "sync").Stderr)
+
+	campaigntest.EditFiles(t, directory, tree{"src/same": absent, "src/ignored": secret, ".cutlog/exclude": "ignored\n"})
+	f.SaveFiles("other", tree{"src/same": absent, "src/ignored": "4"})
+	require.Contains(t, f.RunIn(directory, exitConflict, "sync").Stderr, "skipped src/same: you deleted it")
+}

@@ -2,6 +2,7 @@ package checkout
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,6 +32,21 @@ func (c *Checkout) listAssertedVersions(paths []string) (map[string]uint64, erro
 		}
 		return nil
 	})
+}
+
+// findFailedAssertions returns the files of listAssertedVersions that have another version in snapshot.
+func (c *Checkout) findFailedAssertions(ctx context.Context, snapshot client.Snapshot, paths []string) (failed []Omission, _ error) {
+	versions, err := c.listAssertedVersions(paths)
+	if err != nil || len(versions) == 0 {
+		return nil, err
+	}
+	entries, err := snapshot.StatFiles(ctx, slices.Sorted(maps.Keys(versions)))
+	for _, entry := range entries {
+		if entry.Version != versions[entry.Path] {
+			failed = append(failed, Omission{entry.Path, "it is asserted, and has changed in the store"})
+		}
+	}
+	return failed, err
 }
 
 // addAssertions asserts each of versions whose path the change does not write. A write has the same base.

@@ -160,10 +160,34 @@ func (p *preflight) findWritableRenames(ctx context.Context, deletedBases map[st
 	for _, target := range renames {
 		sourceCounts[target.Path]++
 	}
-	maps.DeleteFunc(renames, func(_ string, target client.Entry) bool {
-		return !isSelected(target.Path, prefixes) || isReservedPath(target.Path) || sourceCounts[target.Path] > 1
-	})
+	for _, path := range slices.Sorted(maps.Keys(renames)) {
+		newPath := renames[path].Path
+		isWritable := isSelected(newPath, prefixes) && !isReservedPath(newPath) && sourceCounts[newPath] == 1
+		if !isWritable {
+			delete(renames, path)
+		}
+		if _, isDeleted := deletedBases[path]; isDeleted && !p.isBeforeLatest() {
+			err = errors.Join(err, p.reportDroppedDeletion(path, newPath, isWritable))
+		}
+	}
 	return renames, err
+}
+
+// reportDroppedDeletion reports nothing if the deletion follows the rename, or meets a new local file, which the sync then merges.
+func (p *preflight) reportDroppedDeletion(path, newPath string, isWritable bool) error {
+	if isWritable {
+		if lacksFileIn(p.root, newPath) {
+			return nil
+		}
+		base, recordErr := p.loadRecord(newPath)
+		isOmitted, rulesErr := p.withheld.isOmitted(p.withheld.rules.former, newPath)
+		if err := errors.Join(recordErr, rulesErr); err != nil || base.isAbsent() && !isOmitted {
+			return err
+		}
+	}
+	reason := fmt.Sprintf("you deleted it, but the store renamed it to %s, where the deletion cannot follow", gitformat.QuotePath(newPath))
+	p.result.DroppedDeletions = append(p.result.DroppedDeletions, Omission{path, reason})
+	return nil
 }
 
 // recordDeletions defers the unsaved deletions that a later position needs, and moves those of renamed files to the new paths.

@@ -3,7 +3,6 @@ package checkout
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,17 +15,19 @@ import (
 // The backoff between two attempts of SaveWithRebase.
 const minRebaseBackoff, maxRebaseBackoff = 10 * time.Millisecond, time.Second
 
-// SaveWithRebase is Save, repeated after a Sync to the head while the change loses and that sync has no conflict.
-// It starts no attempt after deadline. It stops if an asserted file has changed, because the user has not seen that version.
+// SaveWithRebase is Save, repeated after a Sync to the head while the change loses and that sync leaves it whole.
+// It starts no attempt after deadline. It never syncs an asserted file, because the user has not seen that version.
 func (c *Checkout) SaveWithRebase(
 	ctx context.Context, store *client.Client, cache *contentcache.Cache, options SaveOptions, deadline time.Time,
 ) (*SaveResult, error) {
 	options.rebases = true
+	var renamed []Rename
 	for delays := retry.NewBackoff(minRebaseBackoff, maxRebaseBackoff); ; {
 		result, err := c.Save(ctx, store, options)
 		if err != nil {
 			return result, err
 		}
+		result.Renamed = renamed
 		lost := cmp.Or(result.Receipt, result.Recovered)
 		if lost == nil || lost.Status == client.StatusApplied || len(result.Unresolved) > 0 || hasConflictAt(lost, options.AssertedPaths) {
 			return result, nil
@@ -34,31 +35,50 @@ func (c *Checkout) SaveWithRebase(
 		if delay := delays.NextBackOff(); time.Now().Add(delay).After(deadline) || !retry.Sleep(ctx, delay) {
 			return result, nil
 		}
-		asserted, err := c.listAssertedVersions(options.AssertedPaths)
-		if err != nil {
-			return nil, err
-		}
 		head, err := store.GetHead(ctx)
 		if err != nil {
 			return nil, err
+		}
+		result.StopCauses, err = c.findFailedAssertions(ctx, store.NewSnapshot(head.Position), options.AssertedPaths)
+		if err != nil || len(result.StopCauses) > 0 {
+			return result, err
 		}
 		synced, err := c.Sync(ctx, store, cache, head.Position)
 		if err != nil {
 			return nil, err
 		}
-		var unwrittenPaths []string
-		for _, omission := range slices.Concat(synced.Blocked, synced.Undecodable) {
-			unwrittenPaths = append(unwrittenPaths, omission.Path)
+		renamed = append(renamed, synced.Renamed...)
+		result.Renamed, result.Unresolved, result.StopCauses = renamed, synced.Conflicts, listStopCauses(synced, lost, options.Paths)
+		if len(result.Unresolved)+len(result.StopCauses) > 0 {
+			result.Synced = synced
+			return result, nil
 		}
-		current, err := c.listAssertedVersions(options.AssertedPaths)
-		// A carried edit may have left the selected paths.
-		if result.Unresolved = synced.Conflicts; err != nil || len(synced.Conflicts) > 0 || !maps.Equal(current, asserted) ||
-			hasConflictAt(lost, unwrittenPaths) || len(options.Paths) > 0 && len(synced.Renamed) > 0 {
-			return result, err
-		}
+		options.hasCheckedPaths = options.hasCheckedPaths || result.Receipt != nil
 	}
 }
 
+// listStopCauses returns the paths for which the next attempt would lose like lost, or would lack a part of that change.
+func listStopCauses(synced *SyncResult, lost *client.Receipt, selectedPaths []string) (causes []Omission) {
+	for _, unwritten := range slices.Concat(synced.Blocked, synced.Undecodable) {
+		if hasConflictAt(lost, []string{unwritten.Path}) {
+			causes = append(causes, Omission{unwritten.Path, "it was not written, because " + unwritten.Reason})
+		}
+	}
+	for _, omission := range slices.Concat(synced.Withheld, synced.DroppedDeletions) {
+		// A withheld path was ignored, so it was no part of the change.
+		if omission.Reason != reasonWithheld && (len(selectedPaths) == 0 || overlapsSelection(omission.Path, selectedPaths)) {
+			causes = append(causes, omission)
+		}
+	}
+	for _, rename := range synced.Renamed {
+		if len(selectedPaths) > 0 && isSelected(rename.From, selectedPaths) != isSelected(rename.To, selectedPaths) {
+			causes = append(causes, Omission{rename.From, "its edit has moved into or out of the paths to save"})
+		}
+	}
+	return causes
+}
+
+// hasConflictAt also accepts a conflict above one of paths, as of a path_collision.
 func hasConflictAt(receipt *client.Receipt, paths []string) bool {
-	return slices.ContainsFunc(receipt.Conflicts, func(conflict change.Conflict) bool { return isSelected(conflict.Path, paths) })
+	return slices.ContainsFunc(receipt.Conflicts, func(conflict change.Conflict) bool { return overlapsSelection(conflict.Path, paths) })
 }

@@ -42,6 +42,9 @@ func (c *Checkout) checkSaveOptions(options SaveOptions, changes *LocalChanges) 
 				"in the checkout's root, run `cutlog save %s`", gitformat.QuotePath(replaced.Path), formatSaveArguments(options))
 		}
 	}
+	if options.hasCheckedPaths {
+		return nil
+	}
 	return c.checkPathsAreKnown(slices.Concat(options.Paths, flagPaths), changes)
 }
 
