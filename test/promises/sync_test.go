@@ -82,8 +82,10 @@ func (r *run) openTreePublisher() func(treeNumber int) int {
 		proposed := r.recorder.newProposal("store")
 		for index := range syncedFileCount {
 			added := operation{Kind: "put", BaseVersion: versions[index]}
-			if versions[index] = position; treeNumber == 3 && index%10 == 0 {
-				if added.Kind, versions[index] = "delete", 0; added.BaseVersion == 0 {
+			versions[index] = position
+			if treeNumber == 3 && index%10 == 0 {
+				added.Kind, versions[index] = "delete", 0
+				if added.BaseVersion == 0 {
 					continue
 				}
 			}
@@ -95,7 +97,8 @@ func (r *run) openTreePublisher() func(treeNumber int) int {
 }
 
 // runSync kills the sync after killDelay, and returns its exit code, which is -1 after a kill.
-func (r *run) runSync(directory string, position int, killDelay time.Duration) (exitCode int, stderr string) {
+// Only a sync for which isEarlier is set may refuse.
+func (r *run) runSync(directory string, position int, isEarlier bool, killDelay time.Duration) (exitCode int, stderr string) {
 	command := testcluster.NewCommand(r.t, testcluster.Invocation{
 		Arguments: []string{"sync", "--at", fmt.Sprint(position)}, Directory: directory, Environment: r.cluster.GetEnvironment(),
 	})
@@ -104,9 +107,11 @@ func (r *run) runSync(directory string, position int, killDelay time.Duration) (
 	require.NoError(r.t, command.Start())
 	defer time.AfterFunc(killDelay, func() { _ = command.Process.Kill() }).Stop()
 	_ = command.Wait() // the exit code is checked
-	if !strings.Contains(output.String(), "would not survive a sync to the earlier position") {
-		require.Contains(r.t, []int{-1, 0, 3}, command.ProcessState.ExitCode(), output.String())
+	expectedExitCodes := []int{-1, 0, 3}
+	if isEarlier && strings.Contains(output.String(), "would not survive a sync to the earlier position") {
+		expectedExitCodes = []int{-1, 1}
 	}
+	require.Contains(r.t, expectedExitCodes, command.ProcessState.ExitCode(), output.String())
 	return command.ProcessState.ExitCode(), output.String()
 }
 
@@ -128,12 +133,22 @@ func TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles(t *testing.T) {
 	}
 	var warnings strings.Builder
 	g, exitCounts, syncTime, maxDisplacedCount := r.newGenerator(), map[int]int{}, time.Second, 0
+	latestPosition, earlierExitCounts := 1, map[int]int{}
 	for start := time.Now(); time.Since(start) < syncDuration; {
-		// Most syncs go forwards, because the edits soon make those to an earlier position refuse.
-		position := publishTree(1+g.IntN(3)) - selectElement(g, 0, 0, 0, 1)*g.IntN(3)
+		// A third of the syncs go to an earlier position. Some of those refuse, so the others go to new positions.
+		position := publishTree(1 + g.IntN(3))
+		if g.IntN(3) == 0 {
+			position = max(latestPosition-1-g.IntN(2), 1)
+		}
+		isEarlier := position < latestPosition
+		latestPosition = max(latestPosition, position)
 		killDelay, syncStart := selectElement(g, testcluster.Timeout, time.Duration(g.Int64N(int64(syncTime)))), time.Now()
-		exitCode, stderr := r.runSync(checkout.directory, max(position, 1), killDelay)
-		if exitCounts[exitCode]++; exitCode != -1 && exitCode != 1 {
+		exitCode, stderr := r.runSync(checkout.directory, position, isEarlier, killDelay)
+		exitCounts[exitCode]++
+		if isEarlier {
+			earlierExitCounts[exitCode]++
+		}
+		if exitCode != -1 && exitCode != 1 {
 			syncTime = time.Since(syncStart)
 		}
 		warnings.WriteString(stderr)
@@ -142,7 +157,7 @@ func TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles(t *testing.T) {
 	r.stopWorkers()
 	drainingSyncCount, lastPosition := 0, publishTree(1)
 	testcluster.WaitUntil(t, func() error {
-		_, stderr := r.runSync(checkout.directory, lastPosition, testcluster.Timeout)
+		_, stderr := r.runSync(checkout.directory, lastPosition, false, testcluster.Timeout)
 		warnings.WriteString(stderr)
 		if drainingSyncCount++; len(checkout.listFiles(t, ".cutlog/displaced/*/*")) > 0 {
 			return errors.New(".cutlog/displaced is not empty")
@@ -160,8 +175,8 @@ func TestKilledSyncsLoseNoWriteAndDrainDisplacedFiles(t *testing.T) {
 			}
 		}
 	}
-	t.Logf("syncs by exit code: %v; lines: %d; preserved files: %d; most displaced files: %d; syncs to drain them: %d",
-		exitCounts, checkout.lineCount.Load(), len(preserved), maxDisplacedCount, drainingSyncCount)
+	t.Logf("syncs by exit code: %v (earlier positions: %v); lines: %d; preserved files: %d; most displaced files: %d; syncs to drain them: %d",
+		exitCounts, earlierExitCounts, checkout.lineCount.Load(), len(preserved), maxDisplacedCount, drainingSyncCount)
 	require.EqualValues(t, checkout.lineCount.Load(), len(lines), "lines in the tree and in .cutlog/preserved")
 	for _, path := range preserved {
 		require.True(t, strings.Contains(warnings.String(), filepath.Base(path)), "no warning names %s", path)
