@@ -86,13 +86,19 @@ func (s *simulation) injectCommitLoss() {
 	})
 	s.runUntil(s.now + time.Second)
 
-	var lastPosition uint64
+	var lastPosition, checkpointPosition uint64
 	for _, p := range sequencers {
 		lastPosition = max(lastPosition, p.machine.(*sequencerMachine).GetAppliedPosition())
+		checkpointPosition = max(checkpointPosition, p.machine.(*sequencerMachine).GetCheckpoint().Head.Position)
 	}
 	crashProcesses(s.listProcesses()...)
 	s.keepOnlyRestoredRoles()
-	if !s.restoreBackup(copyDisks(s.listMembers()), lastPosition) {
+	backup := copyDisks(s.listMembers())
+	if checkpointPosition < s.checkpoints.committed.Head.Position { // the log servers may have trimmed below a lost checkpoint
+		s.scenario.archive.trimRate = 0 // so that the restore finds what backup holds
+		lastPosition = min(lastPosition, s.computeRestoredHead(backup, checkpointPosition))
+	}
+	if !s.restoreBackup(backup, lastPosition) {
 		s.fail("the restore discarded the lost commits without the operator's position")
 	}
 }

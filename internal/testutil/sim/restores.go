@@ -71,7 +71,7 @@ func (witnessMachine) GetHealth() cluster.Health                              { 
 func (s *simulation) injectRestores() {
 	backup := s.takeRollingBackup()
 	s.damageBackup(backup)
-	members, expectedHead := s.listMembers(), s.computeRestoredHead(backup)
+	members, expectedHead := s.listMembers(), s.computeRestoredHead(backup, s.checkpoints.committed.Head.Position)
 	var oldDisks map[*process]diskImage
 	restoreCount := 1 + s.random.IntN(2)
 	for range restoreCount {
@@ -142,16 +142,21 @@ func (s *simulation) damageBackup(backup map[*process]diskImage) {
 }
 
 // computeRestoredHead returns the last position before the first cut with a record that is not intact in backup.
-func (s *simulation) computeRestoredHead(backup map[*process]diskImage) (head uint64) {
+func (s *simulation) computeRestoredHead(backup map[*process]diskImage, checkpointPosition uint64) (head uint64) {
 	members := s.listMembers()
 	heldCount := slices.IndexFunc(s.observer.history, func(published publishedChange) bool {
-		return published.Position > s.checkpoints.committed.Head.Position && !slices.ContainsFunc(members, func(p *process) bool {
+		return published.Position > checkpointPosition && !slices.ContainsFunc(members, func(p *process) bool {
 			copied, isLogServer := backup[p].storage.(logStorage)
 			if !isLogServer {
 				return false
 			}
-			_, err := copied.ReadRecord(published.Segment, published.Sequence)
-			return err == nil
+			isReadable := func(sequence uint64) bool {
+				_, err := copied.ReadRecord(published.Segment, sequence)
+				return err == nil
+			}
+			// A log server reports a record below its floor only if the segment's tail is at or above that floor.
+			floor := copied.GetFloors().FindFloor(published.Segment).Last
+			return isReadable(published.Sequence) && (published.Sequence >= floor || isReadable(floor) || isReadable(floor+1))
 		})
 	})
 	if heldCount < 0 {

@@ -29,7 +29,7 @@ func TestRestoreWithALaterViewOnAnEmptyNode(t *testing.T) {
 		empty, laterView := s.listNodes(cluster.Indexer)[0], s.newestView.Clone()
 		laterView.Version++
 		backup[empty] = diskImage{view: laterView}
-		s.restoreBackup(backup, s.computeRestoredHead(backup))
+		s.restoreBackup(backup, s.computeRestoredHead(backup, 0))
 		s.waitUntil("every node to join the restore", s.computeConvergenceTimeout(), s.checkRestoredNodes)
 	})
 }

@@ -35,7 +35,7 @@ type Archiver struct {
 	attempt *checkpointAttempt
 	// isVerified means that a cycle of this term has compared the archive with the state.
 	isVerified bool
-	// marked is the catalog of the last checkpoint that is known to have a marker.
+	// marked is the catalog of the last checkpoint that this term has seen committed, and so with a marker.
 	marked *checkpoint.Catalog
 	// backupGoal is the highest checkpoint number that a backup waits for.
 	backupGoal  uint64
@@ -75,11 +75,16 @@ func (a *Archiver) tick() {
 	if a.isCovered() {
 		a.coveredAt = a.Now
 	}
-	if a.step == "" && a.Now >= a.retry.retryAt && (!a.isVerified || a.marked.Number < a.State.Committed.Number || a.isAttemptDue()) {
+	if a.step == "" && a.Now >= a.retry.retryAt && (!a.isVerified || a.hasUnfinishedCommit() || a.isAttemptDue()) {
 		a.verifyArchive()
 	}
 	a.advanceAttempt()
 	a.deleteOrphans()
+}
+
+// hasUnfinishedCommit reports whether a checkpoint is prepared, or this term has yet to load the committed one.
+func (a *Archiver) hasUnfinishedCommit() bool {
+	return a.State.IsPrepared() || a.marked.Number < a.State.Committed.Number
 }
 
 // isCovered reports whether a restore would lose nothing.
@@ -130,13 +135,13 @@ func (a *Archiver) endCycle(err error) {
 
 // verifyArchive starts a cycle. Nothing is written to an archive of another history, or to one that is ahead of the state.
 func (a *Archiver) verifyArchive() {
-	view := a.State.View
+	view, known := a.State.View, a.State.CheckpointState
 	var marker checkpoint.Checkpoint
 	fetchMarker := func(ctx context.Context, store archive.Store) (err error) {
-		if err = store.Claim(ctx, view); err == nil {
-			marker, err = store.FindNewestMarker(ctx)
+		if marker, err = store.ReadOwnMarker(ctx, view.HistoryID, known.Committed.MarkerNumber, known.HasCheckpoint()); err != nil {
+			return err
 		}
-		return err
+		return store.Claim(ctx, view)
 	}
 	a.runStep("the check of the archive's identity and marker", fetchMarker, func() {
 		// Without the read, a deposed leader would stop at the marker of its successor.
@@ -146,7 +151,7 @@ func (a *Archiver) verifyArchive() {
 
 func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 	committed := a.State.Committed.Checkpoint
-	if marker.Number >= committed.Number && marker != committed {
+	if !a.State.IncludesMarker(marker) {
 		a.checkpoints.stopSequencer(fmt.Errorf("%w: %s has checkpoint %d at position %d, and their last is %d at position %d; "+
 			"start the sequencers on their current disks, or restore the cluster from the archive",
 			ErrBehindArchive, a.url, marker.Number, marker.Head.Position, committed.Number, committed.Head.Position))
@@ -154,7 +159,7 @@ func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 	}
 	a.isVerified = true
 	switch view := a.State.View; {
-	case a.marked.Number < committed.Number:
+	case a.hasUnfinishedCommit():
 		a.writeMarker(a.coveredAt)
 	case a.isAttemptDue():
 		checkShared := func(ctx context.Context, store archive.Store) error { return store.CheckShared(ctx, view) }
@@ -166,18 +171,24 @@ func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 	}
 }
 
-// writeMarker ends a cycle. The committed checkpoint has every change from before coveredAt.
+// writeMarker ends a cycle with the commit of the prepared checkpoint, which has every change from before coveredAt.
+// Without one it repeats both steps for the committed checkpoint, which changes nothing but loads its catalog.
 func (a *Archiver) writeMarker(coveredAt time.Duration) {
-	committed, catalog := a.State.Committed.Checkpoint, a.marked
+	marker, catalog := a.State.Committed.Checkpoint, a.marked
+	if a.State.IsPrepared() {
+		marker = a.State.Begun.Checkpoint
+	}
 	write := func(ctx context.Context, store archive.Store) (err error) {
-		if catalog, err = store.ReadCatalog(ctx, committed, catalog); err != nil {
+		if catalog, err = store.ReadCatalog(ctx, marker, catalog); err != nil {
 			return err
 		}
-		return store.WriteMarker(ctx, committed)
+		return store.WriteMarker(ctx, marker)
 	}
 	a.runStep("the upload of the commit marker", write, func() {
-		a.marked, a.coveredAt = catalog, max(a.coveredAt, coveredAt)
-		a.endCycle(nil)
+		a.proposeStep(&state.Command{Kind: state.CommandCommitCheckpoint, Checkpoint: &marker}, func() {
+			a.marked, a.coveredAt = catalog, max(a.coveredAt, coveredAt)
+			a.endCycle(nil)
+		})
 	})
 }
 

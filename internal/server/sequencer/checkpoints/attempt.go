@@ -15,7 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
-// checkpointAttempt is the leader's work on one checkpoint: the agreement on the head, the jobs, the manifest and the commit.
+// checkpointAttempt is the leader's work on one checkpoint: the agreement on the head, the jobs, the manifest and the preparation.
 type checkpointAttempt struct {
 	// planned gets its hashes from the resolvers, and the rest after the jobs.
 	planned   checkpoint.Checkpoint
@@ -32,7 +32,7 @@ type checkpointAttempt struct {
 	jobs        []*job
 	edit        checkpoint.Edit
 	isCollected bool
-	// isFinishing is set while the manifest is uploaded or committed.
+	// isFinishing is set while the manifest is uploaded or prepared.
 	isFinishing bool
 }
 
@@ -68,6 +68,7 @@ func (a *Archiver) finishAttempt() {
 	if planned.CollectedGeneration = previous.CollectedGeneration; current.isCollected {
 		planned.CollectedGeneration = planned.RetentionGeneration
 	}
+	planned.SetPredecessor(previous.Checkpoint)
 	upload := func(ctx context.Context, store archive.Store) error {
 		err := store.CheckShared(ctx, view)
 		if err == nil {
@@ -79,12 +80,12 @@ func (a *Archiver) finishAttempt() {
 		return err
 	}
 	a.step, current.isFinishing = "the upload of the manifest", true
-	commit := a.makeStepCallback(func() {
-		a.proposeStep(&state.Command{Kind: state.CommandCommitCheckpoint, Checkpoint: &planned}, func() { a.writeMarker(current.startedAt) })
+	prepare := a.makeStepCallback(func() {
+		a.proposeStep(&state.Command{Kind: state.CommandPrepareCheckpoint, Checkpoint: &planned}, func() { a.writeMarker(current.startedAt) })
 	})
 	a.checkpoints.startTask(upload, func(err error) {
 		if err == nil || errors.Is(err, archive.ErrNotShared) {
-			commit(err)
+			prepare(err)
 			return
 		}
 		// The jobs' uploads are still valid, so only this step is repeated.

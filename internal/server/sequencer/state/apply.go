@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
@@ -19,7 +21,7 @@ type ApplyResult struct {
 func (s *State) Apply(store raftstore.Transaction, applied *Command) (result ApplyResult, err error) {
 	s.raiseFormatVersion(store)
 	s.countCommand(store, applied)
-	if applied.Kind != CommandBeginTerm && applied.Kind != CommandCommitCheckpoint && applied.Kind != CommandTrim {
+	if !slices.Contains([]CommandKind{CommandBeginTerm, CommandPrepareCheckpoint, CommandCommitCheckpoint, CommandTrim}, applied.Kind) {
 		s.recordChange(store)
 	}
 	switch applied.Kind {
@@ -45,6 +47,8 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		result.Refusal = s.applyRequest(store, applied)
 	case CommandBeginAttempt:
 		s.beginAttempt(store)
+	case CommandPrepareCheckpoint:
+		s.prepareCheckpoint(store, *applied.Checkpoint)
 	case CommandCommitCheckpoint:
 		s.commitCheckpoint(store, *applied.Checkpoint)
 	case CommandTrim:

@@ -54,8 +54,9 @@ func (f *TrimPositionList) Code(c *codec.Coder) { codec.Values(c, (*[]protocol.S
 type CheckpointState struct {
 	LastAttempt uint64
 	// Begun is the only attempt that may commit. Its number is LastAttempt, or 0 if there is none.
+	// Committed has its marker in the archive, so the nodes may delete what it covers.
 	Begun, Committed Coverage
-	// IsUnchanged means that only commits, trims and the starts of terms have been applied since LastAttempt began.
+	// IsUnchanged means that only the steps of checkpoints, trims and the starts of terms have been applied since LastAttempt began.
 	IsUnchanged bool
 	// The cuts through TrimmedCut, which ends at TrimmedPosition, are deleted. Checkpoint TrimmedCheckpoint covers all that is deleted.
 	TrimmedCut, TrimmedPosition, TrimmedCheckpoint uint64
@@ -69,6 +70,17 @@ func (p *CheckpointState) Code(c *codec.Coder) {
 	for _, field := range []*uint64{&p.LastAttempt, &p.TrimmedCut, &p.TrimmedPosition, &p.TrimmedCheckpoint} {
 		codec.Uint(c, field)
 	}
+}
+
+// IsPrepared reports whether Begun is a whole checkpoint, whose marker may exist. It must then commit before another attempt begins.
+func (p *CheckpointState) IsPrepared() bool { return p.Begun.MarkerNumber != 0 }
+
+// HasCheckpoint reports whether any checkpoint is prepared or committed.
+func (p *CheckpointState) HasCheckpoint() bool { return p.IsPrepared() || p.Committed.Number != 0 }
+
+// IncludesMarker reports whether the archive's newest marker is that of the committed or of the prepared checkpoint.
+func (p *CheckpointState) IncludesMarker(marker checkpoint.Checkpoint) bool {
+	return marker == p.Committed.Checkpoint || p.IsPrepared() && marker == p.Begun.Checkpoint
 }
 
 func makeTrimPositionKey(attempt uint64, shard cluster.ShardID) []byte {
@@ -99,8 +111,11 @@ func (s *State) recordChange(store raftstore.Transaction) {
 }
 
 // beginAttempt draws the next attempt's number, and fixes its position and trim positions.
-// No earlier attempt can commit afterwards.
+// No earlier attempt can commit afterwards, so it does nothing while one is prepared.
 func (s *State) beginAttempt(store raftstore.Transaction) {
+	if s.IsPrepared() {
+		return
+	}
 	clearCoverage(store, &s.Begun)
 	s.LastAttempt++
 	s.IsUnchanged, s.Begun.LastSegment = true, s.LastSegment
@@ -120,14 +135,21 @@ func (s *State) beginAttempt(store raftstore.Transaction) {
 	s.writeCheckpointState(store)
 }
 
-// commitCheckpoint does nothing unless proposed is the result of the attempt that began last.
-func (s *State) commitCheckpoint(store raftstore.Transaction, proposed checkpoint.Checkpoint) {
-	if proposed.Number != s.Begun.Number {
+// prepareCheckpoint does nothing unless proposed is the first result of the attempt that began last.
+func (s *State) prepareCheckpoint(store raftstore.Transaction, proposed checkpoint.Checkpoint) {
+	if proposed.Number == s.Begun.Number && !s.IsPrepared() {
+		s.Begun.Checkpoint = proposed
+		s.writeCheckpointState(store)
+	}
+}
+
+// commitCheckpoint follows the upload of the marker. It does nothing unless marker is the prepared checkpoint.
+func (s *State) commitCheckpoint(store raftstore.Transaction, marker checkpoint.Checkpoint) {
+	if !s.IsPrepared() || marker != s.Begun.Checkpoint {
 		return
 	}
 	clearCoverage(store, &s.Committed)
 	s.Committed, s.Begun = s.Begun, Coverage{}
-	s.Committed.Checkpoint = proposed
 	s.writeCheckpointState(store)
 }
 

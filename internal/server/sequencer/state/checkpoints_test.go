@@ -13,17 +13,39 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+func prepareAndCommit(s *State, store mapStore, result checkpoint.Checkpoint) {
+	result.SetPredecessor(s.Committed.Checkpoint)
+	s.prepareCheckpoint(store, result)
+	s.commitCheckpoint(store, result)
+}
+
+func TestPreparedCheckpointIsNeverAbandoned(t *testing.T) {
+	s, store := newLoadedState(t)
+	prepared := checkpoint.Checkpoint{Number: 1, MarkerNumber: 1}
+	s.beginAttempt(store)
+	s.commitCheckpoint(store, prepared)
+	s.prepareCheckpoint(store, prepared)
+	s.beginAttempt(store)
+	require.NotNil(t, s.setView(store, &cluster.View{ArchiveURL: "s3://other"}))
+	require.Zero(t, s.Committed)
+
+	reloaded, err := Load(store, MaxReplayedCuts)
+	require.NoError(t, err)
+	reloaded.commitCheckpoint(store, prepared)
+	require.Equal(t, prepared, reloaded.Committed.Checkpoint)
+}
+
 func TestOnlyLastAttemptCommits(t *testing.T) {
 	s, store := newLoadedState(t)
 	s.beginAttempt(store)
 	s.beginAttempt(store)
-	s.commitCheckpoint(store, checkpoint.Checkpoint{Number: 1})
+	prepareAndCommit(s, store, checkpoint.Checkpoint{Number: 1})
 	require.Nil(t, s.setView(store, &cluster.View{ArchiveURL: "s3://test"}))
-	s.commitCheckpoint(store, checkpoint.Checkpoint{Number: 2})
+	prepareAndCommit(s, store, checkpoint.Checkpoint{Number: 2})
 	require.Zero(t, s.Committed)
 
 	s.beginAttempt(store)
-	s.commitCheckpoint(store, checkpoint.Checkpoint{Number: 3})
+	prepareAndCommit(s, store, checkpoint.Checkpoint{Number: 3})
 	require.NotNil(t, s.setView(store, &cluster.View{ArchiveURL: "s3://other"}))
 }
 
@@ -50,7 +72,7 @@ func TestRandomCheckpointsAndTrimsSurviveRestarts(t *testing.T) {
 				for _, log := range archived.logs {
 					require.Equal(t, expectedCuts[log.agent], log.cut, "seed %d", seed)
 				}
-				s.commitCheckpoint(store, s.Begun.Checkpoint)
+				prepareAndCommit(s, store, s.Begun.Checkpoint)
 				trimEverything(s, store)
 			case choice == 2:
 				reloaded, err := Load(store, MaxReplayedCuts)

@@ -31,6 +31,7 @@ const (
 	CommandBeginAttempt
 	CommandCommitCheckpoint
 	CommandTrim
+	CommandPrepareCheckpoint
 )
 
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
@@ -138,7 +139,7 @@ func (m *Command) codeFields(c *codec.Coder) {
 		codec.Uint(c, &m.Segment)
 		c.Bool(&m.DropsUncut)
 		codec.Slice(c, &m.ShortSegments, codeTailWithoutHash)
-	case CommandCommitCheckpoint:
+	case CommandPrepareCheckpoint, CommandCommitCheckpoint:
 		if c.IsDecoding() {
 			m.Checkpoint = new(checkpoint.Checkpoint)
 		}

@@ -36,7 +36,7 @@ func (s *State) applyRestore(store raftstore.Transaction, restore *Command) erro
 	s.writeCounters(store)
 	s.writeRow(store, []byte{prefixView}, s.View)
 	s.setLoss(store, "")
-	if s.Begun.Number != 0 {
+	if s.Begun.Number != 0 && (!s.IsPrepared() || s.Begun.Cut > s.LastCut) {
 		clearCoverage(store, &s.Begun) // its position may have been dropped
 		s.writeCheckpointState(store)
 	}

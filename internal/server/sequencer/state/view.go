@@ -37,7 +37,7 @@ func (s *State) setView(store raftstore.Transaction, view *cluster.View) *apierr
 func (s *State) CheckArchiveURL(url string) *apierror.Error {
 	switch {
 	case url == s.View.ArchiveURL:
-	case s.Committed.Number != 0:
+	case s.HasCheckpoint():
 		return apierror.New(apierror.InvalidArgument,
 			"the archive cannot change: %s has checkpoints, which may be the only copy of old positions", s.View.ArchiveURL)
 	case url == "":
