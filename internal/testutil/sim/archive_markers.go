@@ -3,7 +3,12 @@ package sim
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // writeMarkerOfCopy appends the marker of another cluster with the same history ID, which continues the last marked checkpoint.
@@ -26,7 +31,7 @@ func (s *simulation) raceWithCopy() {
 		}
 	}
 	s.waitUntil("the stop of the leader", s.computeConvergenceTimeout(), func() error {
-		if s.archive.hasStoppedLeader {
+		if s.hasRefusedMarker() {
 			return nil
 		}
 		if s.archiveCommandCount == 0 {
@@ -54,4 +59,52 @@ func (s *simulation) emptyArchive() {
 	if len(s.archive.objects) > 0 {
 		s.fail("a leader with checkpoint %d wrote to an empty archive", s.checkpoints.marked.Number)
 	}
+}
+
+// hasRefusedMarker reports whether a leader has stopped at a marker that it lacks, or has recorded it as lost commits.
+func (s *simulation) hasRefusedMarker() bool {
+	return s.archive.hasStoppedLeader || slices.ContainsFunc(s.listNodes(cluster.Sequencer), func(p *process) bool {
+		return p.machine != nil && strings.Contains(p.machine.GetHealth().Detail, "and the archive has a checkpoint at position")
+	})
+}
+
+// rollBackWithoutWitness ends a run with every sequencer on an old disk, and every other node down.
+// No command may commit while the archive is unreachable, and its marker must then show the loss.
+func (s *simulation) rollBackWithoutWitness() {
+	sequencers := filterProcesses(s.listMembers(), func(p *process) bool { return p.role == cluster.Sequencer })
+	for _, p := range sequencers {
+		p.oldStorage, p.oldWitness = p.storage.clone(), p.witness
+	}
+	for range 2 { // the old disks may have the first checkpoint
+		s.startBackup()
+		s.waitUntil("a backup after the copy", s.computeConvergenceTimeout(), s.checkArchiveCommands)
+	}
+	crashProcesses(s.listProcesses()...)
+	s.runUntil(s.now + 2*maxLateDelay)
+	restart := crashProcesses(sequencers...)
+	for _, p := range sequencers {
+		p.restoreOldDisk(false)
+		p.resetView()
+	}
+	s.archive.failureRate = 1
+	restart()
+	for range 20 {
+		s.runUntil(s.now + 500*time.Millisecond)
+		for _, p := range sequencers {
+			p.execute(func() {
+				p.machine.(*sequencerMachine).PutTag(&protocol.ControlRequest{Name: "rollback"}, func(err error) {
+					if err == nil {
+						s.fail("%s has committed a tag after a rollback, without the archive's marker", p.name)
+					}
+				})
+			})
+		}
+	}
+	s.archive.failureRate = 0
+	s.waitUntil("the record of the lost commits", s.computeConvergenceTimeout(), func() error {
+		if !s.hasRefusedMarker() {
+			return errors.New("no sequencer has compared its state with the marker")
+		}
+		return nil
+	})
 }

@@ -28,6 +28,7 @@ func TestCopyWithHigherAttemptNumberCannotReplaceMarker(t *testing.T) {
 	require.Greater(t, h.waitForLeader().env.State.Begun.Number, original.Number)
 	require.NoError(t, h.getStore().WriteMarker(t.Context(), original))
 
+	h.confirmVoters(h.views.Get().ListVoters()...)
 	h.editResult, h.expectedError = nil, checkpoints.ErrBehindArchive
 	h.advanceTime(30 * time.Second)
 	require.Equal(t, original, h.readMarker())

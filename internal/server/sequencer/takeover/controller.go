@@ -3,9 +3,11 @@
 package takeover
 
 import (
+	"context"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
@@ -28,6 +30,8 @@ type Host interface {
 	// These propose a view before the term is served, and report whether Raft took it.
 	ProposeRevocations() bool
 	ProposeHistoryID() bool
+	// StartArchiveTask is sequencing.Config.StartArchiveTask.
+	StartArchiveTask(run func(context.Context, archive.Store) error, finish func(error))
 }
 
 // Controller lets a sequencer serve only a history that includes every commit which the other nodes have seen.
@@ -68,6 +72,8 @@ type attempt struct {
 	proposedVersion uint64
 	isLossProposed  bool
 	isTermBegun     bool
+	// marker is nil unless the leader must read the archive.
+	marker *markerCheck
 	// restore is nil unless a restore is pending.
 	restore    *restorePlan
 	waitReason string
@@ -119,10 +125,13 @@ func (c *Controller) checkTakeover() (waitReason string) {
 		}
 		return describeLoss(missing)
 	}
-	switch {
-	case c.State.Loss != "":
+	if c.State.Loss != "" {
 		return describeLoss(c.State.Loss)
-	case c.host.HasMissingRevocations():
+	}
+	if waitReason := c.checkMarker(); waitReason != "" {
+		return waitReason
+	}
+	if c.host.HasMissingRevocations() {
 		if c.beginTerm() {
 			c.awaitProposedView(c.host.ProposeRevocations())
 		}
