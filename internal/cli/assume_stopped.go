@@ -13,16 +13,14 @@ import (
 
 const assumeStoppedFlag = "assume-stopped"
 
-// findNamedNodes returns the nodes of --assume-stopped.
-func findNamedNodes(view *cluster.View, names []string) (nodes []cluster.Node, _ error) {
+// checkAssumedNames fails unless each of names, the values of --assume-stopped, is a current or removed node.
+func checkAssumedNames(view *cluster.View, names []string) error {
 	for _, name := range names {
-		node, found := view.FindNodeByName(name)
-		if !found {
-			return nil, newUsageError("--%s names %q, but the cluster has never had such a node", assumeStoppedFlag, name)
+		if _, found := view.FindNodeByName(name); !found {
+			return newUsageError("--%s names %q, but the cluster has never had such a node", assumeStoppedFlag, name)
 		}
-		nodes = append(nodes, node)
 	}
-	return nodes, nil
+	return nil
 }
 
 // formatCommandAssumingStopped returns the running command with names as its --assume-stopped, and without omittedFlags.

@@ -53,7 +53,7 @@ func newNodeRemoveCommand() *cobra.Command {
 		}
 		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			sequencers := control.NewClient(dialer)
-			if _, err := findNamedNodes(dialer.Views.Get(), *assumedNames); err != nil {
+			if err := checkAssumedNames(dialer.Views.Get(), *assumedNames); err != nil {
 				return err
 			}
 			removeNode := sequencers.RemoveNode

@@ -86,7 +86,7 @@ func (r *revocation) commitAndDeliver(ctx context.Context, dialer *transport.Dia
 	if err := sequencers.FetchView(ctx); err != nil { // the gateway's may be old, and an own token gets no later one
 		return err
 	}
-	if _, err := findNamedNodes(dialer.Views.Get(), r.assumedNames); err != nil {
+	if err := checkAssumedNames(dialer.Views.Get(), r.assumedNames); err != nil {
 		return err
 	}
 	err := sequencers.RevokeToken(ctx, r.tokenID)

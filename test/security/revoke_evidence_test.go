@@ -147,7 +147,7 @@ func TestRevokeFindsANodeThatRestartedOnItsNewPortInAPartition(t *testing.T) {
 	require.Equal(t, http.StatusUnauthorized, waitForDecision(t, c, moved, revoked.Token))
 }
 
-// requireUnconfirmed checks that the command names a running node that it cannot reach, and that its remedy works once that node is stopped.
+// requireUnconfirmed checks that the command names a running node that it cannot reach, and that its remedy works once it is stopped.
 func requireUnconfirmed(t *testing.T, c *testcluster.Cluster, isolated *testcluster.Node, revoked auth.Token) {
 	result := invokeRevoke(c, revoked.ID)
 	require.Equal(t, http.StatusOK, waitForDecision(t, c, isolated, revoked.Token))

@@ -14,7 +14,7 @@ import (
 type saveChangeInput struct {
 	Message string     `json:"message,omitempty"`
 	Files   fileInputs `json:"files" jsonschema:"several edits of one file apply in order, and have the same base_version"`
-	Rebase  bool       `json:"rebase,omitempty" jsonschema:"after a conflict, merge with the other changes and save again, unless they overlap"`
+	Rebase  bool       `json:"rebase,omitempty" jsonschema:"after a conflict, merge with other changes and save again, unless they overlap"`
 }
 
 func (t *tools) getAgent(ctx context.Context) (agent *client.Agent, err error) {
