@@ -52,6 +52,15 @@ func TestNoCommitNeedsNoSyncForLaterSaves(t *testing.T) {
 	f.requireText("a-B")
 }
 
+func TestNoCommitRefusesAFileThatARestoredRuleIgnores(t *testing.T) {
+	f := startFixture(t)
+	f.saveFiles("setup", tree{".gitignore": "*.log\n", "kept.log": "1"})
+	position := f.saveFiles("reverted", tree{".gitignore": absent, "kept.log": absent})
+	directory := f.CreateCheckout()
+	require.Contains(t, f.RunIn(directory, 1, "revert", position, "--no-commit").Stderr, "d/kept.log: it is ignored")
+	require.NoFileExists(t, filepath.Join(directory, "d", ".gitignore"))
+}
+
 func TestRefusedNoCommitWritesNothingAndAdvisesARemedy(t *testing.T) {
 	f := startFixture(t)
 	for name, testCase := range map[string]struct{ reverted, local tree }{

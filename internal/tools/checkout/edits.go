@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -96,6 +97,7 @@ func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omi
 	for _, edit := range edits {
 		delete(otherPaths, edit.Base.Path)
 	}
+	editedRules := withheld.rules.applyEdits(edits)
 	hasOtherPath := localfs.AddAncestors(maps.Keys(otherPaths))
 	cursor := localfs.NewCursor(c.root)
 	defer cursor.Close()
@@ -105,7 +107,8 @@ func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omi
 			base, recordErr := state.getRecord(path)
 			local, localErr := inspectPath(cursor, path, &base)
 			isOmitted, rulesErr := withheld.isOmitted(withheld.rules.current, path)
-			if err := errors.Join(recordErr, localErr, rulesErr); err != nil {
+			willBeIgnored, editedRulesErr := editedRules.IsIgnored(path, false)
+			if err := errors.Join(recordErr, localErr, rulesErr, editedRulesErr); err != nil {
 				return err
 			}
 			isBlocked := hasOtherPath[path]
@@ -119,7 +122,7 @@ func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omi
 				refusals = append(refusals, Omission{path, ReasonOtherBase})
 			case edit.Mode == client.ModeSubmodule || base.mode == client.ModeSubmodule:
 				refusals = append(refusals, Omission{path, "a checkout does not edit submodules"})
-			case base.isAbsent() && isOmitted:
+			case base.isAbsent() && (isOmitted || willBeIgnored):
 				refusals = append(refusals, Omission{path, "it is ignored, so `cutlog save` would omit it"})
 			case isBlocked || local.fileState != base.fileState && local.fileState != edit.getState():
 				refusals = append(refusals, Omission{path, "it has a local edit"})
@@ -128,6 +131,23 @@ func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omi
 		return nil
 	})
 	return refusals, err
+}
+
+// applyEdits returns the rules that hold once edits are written.
+func (f *ruleFiles) applyEdits(edits []Edit) *pathrules.Rules {
+	contents := map[string][]byte{}
+	for _, edit := range edits {
+		contents[edit.Base.Path] = nil
+		if edit.Mode == client.ModeFile || edit.Mode == client.ModeExecutable {
+			contents[edit.Base.Path] = edit.Content
+		}
+	}
+	return pathrules.New(func(path string) ([]byte, error) {
+		if content, isEdited := contents[path]; isEdited {
+			return content, nil
+		}
+		return f.readCurrentFile(path)
+	}, f.excludes)
 }
 
 // stageEdits returns updates for installBases, whose bases are the edited files.
