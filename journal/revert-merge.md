@@ -41,6 +41,11 @@ The strict rule makes a second run conflict with the first, and a revert of seve
 Only the saving agent's trailers are read: one history query, and the reverted agent cannot hide its edits behind a forged one. Another saver's repetition is a conflict, unless it only inserts lines.
 A first draft ignored a trailer for each file that was again as the change left it. That would restore some files of a move and skip the others, so the test is now on all files together.
 
+That test alone was too narrow: after someone reverted the revert, one unrelated edit of any file made the next revert exit 0 and save nothing, even with `--force`.
+So a trailer is also dropped for a file if the edits since the revert share a hunk with that revert's inverse. Both diffs have the same base, so repeated lines cannot shift them apart.
+Comparing only the current file fails twice: the reverted agent may have made the edit again, and a revert of an older change may undo the hunk. Only other changes count, and the hunk must remain after the pending steps.
+If only some files qualify, the later change may be a move of the restored text, so that is the conflict `reapplied`. A hunk that came back and was then edited is not recognized: it looks like an edit of the restored lines.
+
 ## Conflicts
 
 `--force` could restore whole files, as before, or only the conflicting hunks. It does the latter, because dropping a distant edit was half of the original complaint.

@@ -79,6 +79,62 @@ func TestChangeThatWasAppliedAgainIsRevertedAgain(t *testing.T) {
 	f.requireText("a-b")
 }
 
+func TestReappliedChangeIsRevertedAfterOtherEdits(t *testing.T) {
+	f := startFixture(t)
+	for name, texts := range map[string]struct{ reverted, reapplied, expected string }{
+		"replacement": {"A-b-c", "A-b-C", "a-b-C"},
+		"insertion":   {"ax-b-c", "ax-b-C", "a-b-C"},
+		"deletion":    {"-b-c", "-b-C", "a-b-C"},
+	} {
+		f.runSubtest(name, func(f *fixture) {
+			f.saveText("setup", "a-b-c")
+			position := f.saveText("reverted", texts.reverted)
+			f.Run("revert", position)
+			f.saveText("other", texts.reapplied)
+			f.Run("revert", position)
+			f.requireText(texts.expected)
+			require.Len(f.T, f.runWithReport(0, "revert", position).Skipped, 1)
+		})
+	}
+}
+
+func TestReappliedChangeIsRevertedAfterAnotherRevertOfItsFile(t *testing.T) {
+	f := startFixture(t)
+	since := f.saveText("setup", "a-b-c")
+	first, second := f.saveText("reverted", "A-b-c"), f.saveText("reverted", "A-B-c")
+	f.Run("revert", first)
+	f.Run("revert", second)
+	f.saveText("other", "A-b-C")
+	f.Run("revert", "--agent", "reverted", "--since", since)
+	f.requireText("a-b-C")
+}
+
+func TestSelectedChangesAndRevertsDoNotCountAsReapplying(t *testing.T) {
+	f := startFixture(t)
+	arguments := []string{"revert", "--agent", "reverted", "--since", f.saveText("setup", "a-b")}
+	f.saveText("reverted", "A-b")
+	f.Run("revert", f.saveText("reverted", "a-b"))
+	f.Run(arguments...)
+	f.saveText("other", "a-B")
+	require.Empty(t, f.runWithReport(0, arguments...).Positions)
+	f.saveText("reverted", "A-B")
+	f.Run(arguments...)
+	f.requireText("a-B")
+}
+
+func TestPartlyReappliedChangeIsAConflict(t *testing.T) {
+	f := startFixture(t)
+	original := tree{"a": "1", "b": "1"}
+	f.saveFiles("setup", original)
+	position := f.saveFiles("reverted", tree{"a": "2", "b": "2"})
+	f.Run("revert", position)
+	f.saveFiles("other", tree{"a": "2"})
+	reasons, _ := f.requireRefusal("revert", position)
+	require.Equal(t, tree{"a": "reapplied"}, reasons)
+	f.Run("revert", position, "--force")
+	require.Equal(t, original, f.readFiles())
+}
+
 func TestRevertedAgentCannotClaimThatItsEditsAreReverted(t *testing.T) {
 	f, ctx := startFixture(t), testcluster.NewContext(t)
 	f.saveText("setup", "a-b")

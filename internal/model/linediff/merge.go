@@ -59,6 +59,8 @@ type Result struct {
 	ConflictCount int
 	// CommonDeletionCount is the number of regions in which both sides removed or replaced lines in the same way.
 	CommonDeletionCount int
+	// CommonEditCount also includes the regions in which both sides only inserted the same lines.
+	CommonEditCount int
 }
 
 // MergeTexts combines the edits from base to ours and from base to theirs. As in git,
@@ -148,6 +150,7 @@ func (o *mergeOutput) writeRegion(base, ours, theirs []string) {
 		o.writeLines(ours)
 	case slices.Equal(ours, theirs):
 		o.writeLines(ours)
+		o.CommonEditCount++
 		if len(base) > 0 {
 			o.CommonDeletionCount++
 		}

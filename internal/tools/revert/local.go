@@ -2,6 +2,7 @@ package revert
 
 import (
 	"context"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
@@ -18,7 +19,7 @@ func (p *Plan) ListLocalEdits(ctx context.Context) (edits []checkout.Edit, _ err
 		edits = append(edits, checkout.Edit{Base: files[len(edits)].current.Entry, Mode: result.Mode, Content: result.content})
 	}
 	for _, file := range p.ListConflicts() {
-		if p.options.SkipsConflicts || file.Conflict != ReasonOverlap && file.Conflict != ReasonRemoved {
+		if p.options.SkipsConflicts || !slices.Contains([]Reason{ReasonOverlap, ReasonRemoved, ReasonReapplied}, file.Conflict) {
 			continue
 		}
 		edit, err := p.buildConflictingEdit(ctx, file)

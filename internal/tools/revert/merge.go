@@ -18,7 +18,7 @@ import (
 // Reason says why a file cannot be reverted.
 type Reason string
 
-// The reasons. A forced revert overrides the first four.
+// The reasons. A forced revert overrides the first five.
 const (
 	// ReasonOverlap is a later edit of the reverted lines, or of adjacent ones.
 	ReasonOverlap Reason = "overlap"
@@ -28,6 +28,8 @@ const (
 	ReasonEdited Reason = "edited"
 	// ReasonUnmergeable is a later edit of a file that is not merged by lines.
 	ReasonUnmergeable Reason = "unmergeable"
+	// ReasonReapplied means that a later change undid an earlier revert in this file, but not in all of that revert's files.
+	ReasonReapplied Reason = "reapplied"
 	// ReasonCollision means that a path would be both a file and a directory.
 	ReasonCollision Reason = "collision"
 	// ReasonUnsavable means that the result does not decode, or that no new change may hold it.

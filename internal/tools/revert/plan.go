@@ -46,6 +46,10 @@ type File struct {
 	current, result version
 	steps           []step
 	needsWrite      bool
+	// records are the earlier reverts of the file, newest first.
+	records []record
+	// isPartlyReapplied gives ReasonReapplied.
+	isPartlyReapplied bool
 }
 
 // IsDeletion reports whether the file is absent after the revert.
@@ -118,30 +122,56 @@ func (p *Plan) loadSteps(ctx context.Context) error {
 	}
 	// If every file is again as the selected changes left it, they have been applied again since their revert.
 	isReapplied := !slices.ContainsFunc(p.Files, func(file *File) bool { return !p.selection.isLastResult(file.current.Entry) })
-	// stepsByPosition groups the steps by the tree that has their targets, so that one request serves a whole change.
-	stepsByPosition := map[uint64][]*step{}
 	for _, file := range p.Files {
-		fileRecords := slices.DeleteFunc(records[file.Path], func(earlier record) bool {
+		file.records = slices.DeleteFunc(records[file.Path], func(earlier record) bool {
 			return isReapplied && earlier.position > p.selection.scope.last
 		})
+	}
+	if err := p.setSteps(ctx, p.Files); err != nil {
+		return err
+	}
+	reapplied, err := p.dropReappliedRecords(ctx)
+	if err != nil {
+		return err
+	}
+	return p.setSteps(ctx, reapplied)
+}
+
+// setSteps derives the steps of files from their records.
+func (p *Plan) setSteps(ctx context.Context, files []*File) error {
+	// The targets are grouped by their tree, so that one request serves a whole change.
+	targetsByPosition := map[uint64][]*version{}
+	for _, file := range files {
 		var isUndone map[uint64]bool
-		isUndone, file.RevertedAt = p.selection.findUndoneEdits(file.Path, fileRecords)
+		isUndone, file.RevertedAt = p.selection.findUndoneEdits(file.Path, file.records)
 		runs := groupRuns(p.selection.edits[file.Path], isUndone)
 		file.steps = make([]step, len(runs))
 		for index, undone := range runs {
-			file.steps[index].base.Entry = undone.result
-			stepsByPosition[undone.firstPosition-1] = append(stepsByPosition[undone.firstPosition-1], &file.steps[index])
+			next := &file.steps[index]
+			next.base.Entry, next.target.Path = undone.result, file.Path
+			targetsByPosition[undone.firstPosition-1] = append(targetsByPosition[undone.firstPosition-1], &next.target)
 		}
 	}
-	return runInParallel(ctx, slices.Collect(maps.Keys(stepsByPosition)), func(ctx context.Context, position uint64) error {
+	err := p.statVersions(ctx, targetsByPosition)
+	for _, file := range files {
+		for index := range file.steps {
+			next := &file.steps[index]
+			next.base.Mode = resolveMode(next.base.Entry, next.target.Mode)
+		}
+	}
+	return err
+}
+
+// statVersions sets the entry of each version, which has only its path, to the one at its position.
+func (p *Plan) statVersions(ctx context.Context, versionsByPosition map[uint64][]*version) error {
+	return runInParallel(ctx, slices.Collect(maps.Keys(versionsByPosition)), func(ctx context.Context, position uint64) error {
 		var paths []string
-		for _, next := range stepsByPosition[position] {
-			paths = append(paths, next.base.Path)
+		for _, pending := range versionsByPosition[position] {
+			paths = append(paths, pending.Path)
 		}
 		entries, err := p.store.NewSnapshot(position).StatFiles(ctx, paths)
 		for index, entry := range entries {
-			next := stepsByPosition[position][index]
-			next.target.Entry, next.base.Mode = entry, resolveMode(next.base.Entry, entry.Mode)
+			versionsByPosition[position][index].Entry = entry
 		}
 		return err
 	})
@@ -151,10 +181,12 @@ func (p *Plan) loadSteps(ctx context.Context) error {
 func (p *Plan) mergeFiles(ctx context.Context, files []*File) error {
 	err := runInParallel(ctx, files, func(ctx context.Context, file *File) (err error) {
 		file.result, file.Conflict, err = p.merger.applySteps(ctx, file.current, file.steps)
+		file.needsWrite = !file.result.equals(&file.current)
 		if p.options.IsForced {
 			file.Conflict = ""
+		} else if file.isPartlyReapplied && file.needsWrite {
+			file.Conflict = cmp.Or(file.Conflict, ReasonReapplied)
 		}
-		file.needsWrite = !file.result.equals(&file.current)
 		if file.result.Version != 0 {
 			file.result.content = nil // it is read again when its change is saved
 		}

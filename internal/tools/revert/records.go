@@ -37,6 +37,8 @@ type record struct {
 	agent    string
 	position uint64
 	undone   scope
+	// before and after are the file's versions around position. Only Plan.loadRecordVersions sets them.
+	before, after version
 }
 
 // loadRecords returns the records that saver has saved through position head for each selected path, newest first.
@@ -54,7 +56,7 @@ func (s *Selection) loadRecords(ctx context.Context, store *client.Client, saver
 		}
 		for _, operation := range listEdits(published) {
 			if s.edits[operation.Path] != nil {
-				records[operation.Path] = append(records[operation.Path], record{saver, published.Position, undone})
+				records[operation.Path] = append(records[operation.Path], record{agent: saver, position: published.Position, undone: undone})
 			}
 		}
 	}
