@@ -73,3 +73,9 @@ Merging that one file in memory would shorten the window, and is not built.
 
 The guess was that the package would lose over 1,000 lines. It grew from 5,800 to about 7,300, in eight packages. The heuristics that went had about 1,500 lines, but the merge needs 1,800,
 and directories and `--replace` still need the history of each path to protect the agents' work.
+
+## A squash that renames an exported file
+
+Upstream renamed a directory, and a squash put an export's new file into it. Agents then reverted the file, and the import restored it under the new name, with exit code 0.
+No commit of upstream had the exported path, so the merge never selected it. If upstream adds a file, the paths that agents have deleted since an unmerged export are now selected too, and git reports the rename of a deleted file.
+That costs one listing of the differences since the oldest such export, which was not measured on a large store. No cheaper record names those paths.

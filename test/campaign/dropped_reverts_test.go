@@ -52,6 +52,18 @@ func TestImportKeepsARevertThatAMergeDropped(t *testing.T) {
 	}
 }
 
+func TestImportDoesNotRestoreADeletedFileThatASquashRenamed(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"created": "the agent's text\n"})
+	f.runCommand(0, "export . --branch first")
+	f.runGit("merge", "--squash", "first")
+	f.runGit("mv", "created", "renamed")
+	f.runGit("commit", "-m", "Squash")
+	f.SaveFiles("agent", tree{"created": absent})
+	f.requireRefusal(3, "import .", "renamed: the source changes what agents changed or reverted")
+	f.requireTreeAfterImport("--on-conflict store", tree{"a": "1"})
+}
+
 func TestImportOfARewrittenHistoryDoesNotUndoARevert(t *testing.T) {
 	f := startGitFixture(t, tree{"a": "1", "restored": "1"})
 	f.SaveFiles("agent", tree{"restored": absent})

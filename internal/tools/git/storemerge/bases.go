@@ -41,6 +41,8 @@ type Bases struct {
 	ancestors []ancestor
 	// exports are the positions whose trees may have reached upstream without their commits, oldest first.
 	exports []uint64
+	// committedExports are those of exports that have a commit, unlike the imports of other sources.
+	committedExports []uint64
 	// isEnclosed marks those of exports that upstream has merged, but only as a part of a later export.
 	isEnclosed map[uint64]bool
 	// trees caches getTree by the number of ancestors.

@@ -79,6 +79,13 @@ func (b *Bases) addExports(merged, enclosed, unmerged []lineage.Export) {
 		b.isEnclosed[export.Position] = false
 	}
 	b.exports = slices.Sorted(maps.Keys(b.isEnclosed))
+	hasCommit := map[uint64]bool{}
+	for _, export := range slices.Concat(enclosed, unmerged) {
+		if export.Commit != "" {
+			hasCommit[export.Position] = true
+		}
+	}
+	b.committedExports = slices.Sorted(maps.Keys(hasCommit))
 }
 
 // findEnclosedExports returns those of parents that are one of exports, and the parent of no commit of upstream's own.

@@ -111,7 +111,10 @@ func (m *Merger) MergeSource(ctx context.Context, bases *Bases) (*Plan, error) {
 	for path := range upstream.writes {
 		paths[path] = true
 	}
-	selection := pathSelection{Merger: m, paths: paths, snapshot: bases.snapshot, since: bases.findCommonPosition(), exports: bases.exports}
+	selection := pathSelection{
+		Merger: m, paths: paths, snapshot: bases.snapshot, since: bases.findCommonPosition(),
+		exports: bases.exports, committedExports: bases.committedExports,
+	}
 	if err := selection.addRelatedPaths(ctx, base, m.SourceTree); err != nil {
 		return nil, err
 	}

@@ -27,6 +27,8 @@ type pathSelection struct {
 	since uint64
 	// exports are the positions whose files may become a part of the merge base.
 	exports []uint64
+	// committedExports is Bases.committedExports.
+	committedExports []uint64
 }
 
 // addRelatedPaths adds what collides with a new file of theirs, what is in a directory that theirs has removed and,
@@ -55,6 +57,11 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 	if err != nil {
 		return err
 	}
+	if len(absentPaths) > 0 {
+		if err := s.addDeletedExportedPaths(ctx, base); err != nil {
+			return err
+		}
+	}
 	mayHaveRenames := len(baseFiles) > 0 || lacksDirectory
 	for _, position := range s.exports {
 		if mayHaveRenames {
@@ -70,6 +77,34 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 		return s.addCreationsAndDeletions(ctx, base)
 	}
 	return nil
+}
+
+// addDeletedExportedPaths adds the files that an export added to base, and that agents have deleted since.
+// A squash may have taken one under another name, without ever having its path.
+func (s pathSelection) addDeletedExportedPaths(ctx context.Context, base string) error {
+	isDeleted := map[string]bool{}
+	for index, position := range s.committedExports {
+		nextPosition := s.snapshot.Position()
+		if index+1 < len(s.committedExports) {
+			nextPosition = s.committedExports[index+1]
+		}
+		for difference, err := range s.store.NewSnapshot(position).ListDifferences(ctx, nextPosition, "") {
+			if err != nil {
+				return err
+			}
+			if difference.New == nil {
+				isDeleted[difference.Path] = true
+			}
+			s.markProgress()
+		}
+	}
+	baseFiles, err := s.FindFiles(ctx, base, slices.Collect(maps.Keys(isDeleted)))
+	for filePath := range isDeleted {
+		if _, isInBase := baseFiles[filePath]; !isInBase {
+			s.paths[filePath] = true
+		}
+	}
+	return err
 }
 
 // addDirectoryConflicts takes the changed directories, and the paths that neither the merge base nor the store has.
