@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -105,8 +104,7 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 	if err := releaseCheckout(local, err); err != nil {
 		return err
 	}
-	skipped := slices.Concat(result.Skipped, result.DroppedDeletions)
-	warnAboutSkipped(f.command, skipped)
+	warnAboutSkipped(f.command, result.Skipped)
 	warnAboutSkipped(f.command, result.Undecodable)
 	warnAboutSkipped(f.command, result.Withheld)
 	warnAboutPreserved(f.command, result.Preserved)
@@ -115,7 +113,7 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 		err = printJSON(f.command, map[string]any{
 			"from": result.From, "position": result.To, "written": result.WrittenCount, "deleted": result.DeletedCount,
 			"merged": mapSlice(result.MergedPaths, change.NewJSONPath), "conflicts": mapSlice(result.Conflicts, newConflictNote),
-			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(skipped, newOmissionNote),
+			"blocked": mapSlice(result.Blocked, newOmissionNote), "skipped": mapSlice(result.Skipped, newOmissionNote),
 			"preserved": mapSlice(result.Preserved, newOmissionNote), "withheld": mapSlice(result.Withheld, newOmissionNote),
 			"undecodable": mapSlice(result.Undecodable, newOmissionNote),
 			"renamed": mapSlice(result.Renamed, func(rename checkout.Rename) map[string]change.JSONPath {

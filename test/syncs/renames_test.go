@@ -1,6 +1,7 @@
 package syncs
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -148,18 +149,41 @@ func TestNewFileInADirectoryWhoseRemovalTheCheckoutSavedIsNoConflict(t *testing.
 	f.RunIn(directory, 0, "save")
 }
 
-func TestSyncReportsADeletionThatCannotFollowARename(t *testing.T) {
+func TestDeletionThatCannotFollowARenameStaysAConflict(t *testing.T) {
 	f := startFixture(t)
-	f.SaveFiles("setup", tree{"src/leaving": "1", "src/replacing": "2", "src/replaced": "3", "src/moved": "4"})
-	directory := f.CreateCheckout("--prefix", "src")
-	campaigntest.EditFiles(t, directory, tree{"src/leaving": absent, "src/replacing": absent, "src/moved": absent, "src/same": "4"})
-	f.SaveFiles("other", tree{"src/leaving": absent, "lib/left": "1", "src/replaced": absent, "src/moved": absent, "src/same": "4"})
-	f.SaveFiles("other", tree{"src/replacing": absent, "src/replaced": "2"})
-	require.Regexp(t, "^cutlog: skipped src/leaving: .* to lib/left.*\ncutlog: skipped src/replacing: .* to src/replaced.*\n$",
-		f.RunIn(directory, 0, "sync").Stderr)
-	require.Empty(t, f.RunIn(directory, 0, "sync").Stderr)
-
-	campaigntest.EditFiles(t, directory, tree{"src/same": absent, "src/ignored": secret, ".cutlog/exclude": "ignored\n"})
-	f.SaveFiles("other", tree{"src/same": absent, "src/ignored": "4"})
-	require.Contains(t, f.RunIn(directory, exitConflict, "sync").Stderr, "skipped src/same: you deleted it")
+	for name, test := range map[string]struct{ newPath, resolution, expected string }{
+		"restore":    {"lib/new", "cutlog restore src/old", "lib/new src/edit src/tracked"},
+		"resolved":   {"lib/new", "cutlog save --resolved src/old", "lib/new src/edit src/tracked"},
+		"add-prefix": {"lib/new", "cutlog sync --add :/add-prefix/lib/new", "src/edit src/tracked"},
+		"tracked":    {"src/tracked", "rm src/tracked; cutlog sync", "src/edit"},
+		"excluded":   {"src/ignored", "rm src/ignored; cutlog sync", "src/edit src/tracked"},
+		"deleted":    {"lib/new", "cutlog rm --force lib/new; cutlog sync", "src/edit src/tracked"},
+		"returned":   {"lib/new", "cutlog mv lib/new src/old; cutlog sync", "src/edit src/tracked"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fixture{f.WithTest(t)}
+			root, directory := f.createPrefixedCheckout(name, "src", tree{"src/old": "1", "src/tracked": "2"})
+			position := fmt.Sprint(f.GetHead())
+			campaigntest.EditFiles(t, root, tree{".cutlog/exclude": "ignored\n"})
+			campaigntest.EditFiles(t, directory, tree{"src/old": absent, "src/edit": "3", "src/ignored": secret})
+			if test.newPath == "src/tracked" {
+				f.SaveFiles("other", tree{name + "/src/tracked": absent})
+			}
+			f.SaveFiles("other", campaigntest.PrependDirectory(name, tree{"src/old": absent, test.newPath: "1"}))
+			require.Contains(t, f.RunIn(root, exitConflict, "sync").Stderr, "renamed it to "+name+"/"+test.newPath)
+			if name == "resolved" {
+				f.RunIn(root, 0, "sync", "--at", position)
+				f.RunIn(root, exitConflict, "sync")
+			}
+			output, _ := f.runScript(root, "cutlog sync")
+			require.Contains(t, output, "renamed it to")
+			require.Contains(t, f.RunIn(root, 0, "changes", "--json", "--patch").Stdout, "renamed_in_store")
+			require.Contains(t, f.RunIn(root, exitConflict, "save").Stderr, "src/old: deleted here but renamed")
+			output, exitCode := f.runScript(directory, test.resolution+"; cutlog save --allow-deletions; cutlog sync")
+			require.Zero(t, exitCode, output)
+			require.Equal(t, test.expected, f.listFiles(name))
+			require.Empty(t, f.RunIn(root, 0, "changes").Stdout)
+			require.Empty(t, f.RunIn(root, 0, "sync").Stderr)
+		})
+	}
 }

@@ -91,10 +91,7 @@ func (c *Checkout) scanPaths(ctx context.Context, selectedPaths, includedPaths [
 	}
 	err = c.viewState(func(state *transaction) error {
 		scan.conflicts, scan.markerLabels = state.readBucket(conflictsBucket), state.readBucket(markersBucket)
-		for _, path := range state.listDeferredDeletions(selectedPaths) {
-			scan.addSkipped(path, reasonDeferredDeletion)
-		}
-		return nil
+		return scan.addDeferredDeletions(state)
 	})
 	if err != nil {
 		return nil, err

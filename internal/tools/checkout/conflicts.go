@@ -121,7 +121,7 @@ func (t *transaction) addUnreportedConflict(path string, kind ConflictKind, vers
 // findConflict returns the unresolved conflict of an edited file, also if it was moved or copied from the path at which that arose.
 func (s *scanner) findConflict(edit *LocalChange, content []byte) ConflictKind {
 	switch kind := ConflictKind(s.conflicts[edit.Path]); {
-	case kind == ConflictMarkers && !linediff.HasConflictMarkers(content):
+	case kind == ConflictMarkers && !linediff.HasConflictMarkers(content), kind == ConflictRenamedInStore && edit.Kind != Deleted:
 		return ""
 	case kind != "":
 		return kind

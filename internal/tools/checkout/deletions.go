@@ -13,10 +13,55 @@ const reasonDeferredDeletion = "its unsaved deletion applies after a sync to a p
 
 // deferDeletion keeps the unsaved deletion of path until a sync brings a file to newPath, which differs after a rename.
 func (t *transaction) deferDeletion(path, newPath string, deleted record) error {
-	if kind := t.getConflict(path); kind != "" && kind != ConflictMarkers {
+	if kind := t.getConflict(path); kind != "" && kind != ConflictMarkers && kind != ConflictRenamedInStore {
 		deleted.sha256 = client.Hash{} // equal to no target, so that the conflict returns with the file
 	}
 	return t.Bucket(deletionsBucket).Put([]byte(newPath), codec.Append(nil, &deleted))
+}
+
+// setRenameConflict starts or ends ConflictRenamedInStore at path. One that continues is not reported again.
+func (t *transaction) setRenameConflict(path string, isBlocked bool) error {
+	switch hasConflict := t.getConflict(path) == ConflictRenamedInStore; {
+	case isBlocked == hasConflict:
+		return nil
+	case isBlocked:
+		return t.addUnreportedConflict(path, ConflictRenamedInStore, 0)
+	}
+	return t.setConflict(path, "")
+}
+
+// addDeferredDeletions lists a deferred deletion as an edit if it has ConflictRenamedInStore, and otherwise as an omission.
+func (s *scanner) addDeferredDeletions(state *transaction) error {
+	for _, path := range state.listDeferredDeletions(s.selectedPaths) {
+		base, err := decodeRecord(state.Bucket(deletionsBucket).Get([]byte(path)))
+		switch {
+		case err != nil:
+			return err
+		case state.getConflict(path) != ConflictRenamedInStore:
+			s.addSkipped(path, reasonDeferredDeletion)
+		case s.lacksFile(path):
+			s.addChange(LocalChange{Path: path, Kind: Deleted, base: base}, nil)
+		}
+	}
+	return nil
+}
+
+// isRenameConflict reports whether edit deletes a path that the store lacks already, so that a save or a restore only discards it.
+func isRenameConflict(edit LocalChange) bool { return edit.Conflict == ConflictRenamedInStore }
+
+// discardRenameConflicts ends each ConflictRenamedInStore in resolvedPaths, with its deletion.
+func (c *Checkout) discardRenameConflicts(resolvedPaths []string) error {
+	if len(resolvedPaths) == 0 {
+		return nil
+	}
+	return c.updateState(func(state *transaction) (err error) {
+		for _, path := range state.listDeferredDeletions(resolvedPaths) {
+			if state.getConflict(path) == ConflictRenamedInStore {
+				err = errors.Join(err, state.Bucket(deletionsBucket).Delete([]byte(path)), state.setConflict(path, ""))
+			}
+		}
+		return err
+	})
 }
 
 // pruneDeferredDeletions forgets the deletions that the store has made too, up to the position of Head.
@@ -26,6 +71,9 @@ func (t *transaction) pruneDeferredDeletions() error {
 		return nil
 	}
 	for path, encoded := range t.readBucket(deletionsBucket) {
+		if t.getConflict(path) == ConflictRenamedInStore {
+			continue
+		}
 		deleted, err := decodeRecord([]byte(encoded))
 		if err == nil && deleted.version <= t.Head.Position && !t.hasPathAtOrBelow(unalignedBucket, path) {
 			err = t.Bucket(deletionsBucket).Delete([]byte(path))

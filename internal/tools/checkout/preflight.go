@@ -1,7 +1,6 @@
 package checkout
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -28,6 +27,8 @@ type preflight struct {
 	firstBatch []update
 	// isRemoved holds the tracked paths that the target lacks.
 	isRemoved map[string]bool
+	// isDeletionBlocked holds the deleted paths that get ConflictRenamedInStore.
+	isDeletionBlocked map[string]bool
 
 	mutex sync.Mutex
 	// deletedFiles and editedFiles are the updates of isRemoved that have a local edit, by path.
@@ -38,7 +39,10 @@ type preflight struct {
 // runPreflight refuses a sync that would lose an edit. Otherwise it records the conflicts
 // with removed directories and the unsaved deletions, and carries edits along renames.
 func (r *syncRun) runPreflight(ctx context.Context) (_ *preflight, err error) {
-	p := &preflight{syncRun: r, isRemoved: map[string]bool{}, deletedFiles: map[string]*update{}, editedFiles: map[string]*update{}}
+	p := &preflight{
+		syncRun: r, isRemoved: map[string]bool{}, isDeletionBlocked: map[string]bool{},
+		deletedFiles: map[string]*update{}, editedFiles: map[string]*update{},
+	}
 	if r.withheld, err = loadWithheldSet(r.Checkout); err != nil {
 		return nil, err
 	}
@@ -167,14 +171,14 @@ func (p *preflight) findWritableRenames(ctx context.Context, deletedBases map[st
 			delete(renames, path)
 		}
 		if _, isDeleted := deletedBases[path]; isDeleted && !p.isBeforeLatest() {
-			err = errors.Join(err, p.reportDroppedDeletion(path, newPath, isWritable))
+			err = errors.Join(err, p.checkDeletionCanFollow(path, newPath, isWritable))
 		}
 	}
 	return renames, err
 }
 
-// reportDroppedDeletion reports nothing if the deletion follows the rename, or meets a new local file, which the sync then merges.
-func (p *preflight) reportDroppedDeletion(path, newPath string, isWritable bool) error {
+// checkDeletionCanFollow adds path to isDeletionBlocked, unless newPath is free or is a new local file, which the sync then merges.
+func (p *preflight) checkDeletionCanFollow(path, newPath string, isWritable bool) error {
 	if isWritable {
 		if lacksFileIn(p.root, newPath) {
 			return nil
@@ -186,32 +190,44 @@ func (p *preflight) reportDroppedDeletion(path, newPath string, isWritable bool)
 		}
 	}
 	reason := fmt.Sprintf("you deleted it, but the store renamed it to %s, where the deletion cannot follow", gitformat.QuotePath(newPath))
-	p.result.DroppedDeletions = append(p.result.DroppedDeletions, Omission{path, reason})
+	if !isSelected(newPath, p.GetSettings().Prefixes) {
+		reason += fmt.Sprintf("; run `cutlog sync --add %s` to let it follow", gitformat.QuoteShellWord(":/"+newPath))
+	}
+	p.isDeletionBlocked[path] = true
+	p.result.Skipped = append(p.result.Skipped, Omission{path, reason})
 	return nil
 }
 
 // recordDeletions defers the unsaved deletions that a later position needs, and moves those of renamed files to the new paths.
 // It precedes every write, after which a directory of the target could pass for a deleted submodule.
 func (p *preflight) recordDeletions(deletedBases map[string]record, renames map[string]client.Entry) error {
-	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(deletedBases)), func(path string) bool {
+	conflicts, err := p.loadBucket(conflictsBucket)
+	if err != nil {
+		return err
+	}
+	newPaths := map[string]string{}
+	for path := range deletedBases {
 		target, isRenamed := renames[path]
-		if isRenamed {
-			return !lacksFileIn(p.root, target.Path)
+		switch {
+		case isRenamed && lacksFileIn(p.root, target.Path):
+			newPaths[path] = target.Path
+		case p.isDeletionBlocked[path] || ConflictKind(conflicts[path]) == ConflictRenamedInStore,
+			p.deletedFiles[path] != nil && p.deletedFiles[path].isBeforeLatest && !isRenamed:
+			newPaths[path] = path
 		}
-		return p.deletedFiles[path] == nil || !p.deletedFiles[path].isBeforeLatest
-	})
+	}
+	paths := slices.Sorted(maps.Keys(newPaths))
 	if len(paths) == 0 {
 		return nil
 	}
-	err := p.updateState(func(state *transaction) (err error) {
+	err = p.updateState(func(state *transaction) (err error) {
 		state.SyncTarget = new(p.target)
 		for _, path := range paths {
-			newPath := cmp.Or(renames[path].Path, path)
-			if newPath != path {
-				p.result.Renamed = append(p.result.Renamed, Rename{path, newPath})
+			if newPaths[path] != path {
+				p.result.Renamed = append(p.result.Renamed, Rename{path, newPaths[path]})
 			}
-			err = errors.Join(err, state.deferDeletion(path, newPath, deletedBases[path]),
-				state.replaceRecord(path, &record{}), state.markUnaligned(path))
+			err = errors.Join(err, state.deferDeletion(path, newPaths[path], deletedBases[path]),
+				state.replaceRecord(path, &record{}), state.markUnaligned(path), state.setRenameConflict(path, p.isDeletionBlocked[path]))
 		}
 		return err
 	})

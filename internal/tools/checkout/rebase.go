@@ -59,12 +59,12 @@ func (c *Checkout) SaveWithRebase(
 
 // listStopCauses returns the paths for which the next attempt would lose like lost, or would lack a part of that change.
 func listStopCauses(synced *SyncResult, lost *client.Receipt, selectedPaths []string) (causes []Omission) {
-	for _, unwritten := range slices.Concat(synced.Blocked, synced.Undecodable) {
+	for _, unwritten := range slices.Concat(synced.Blocked, synced.Undecodable, synced.Skipped) {
 		if hasConflictAt(lost, []string{unwritten.Path}) {
 			causes = append(causes, Omission{unwritten.Path, "it was not written, because " + unwritten.Reason})
 		}
 	}
-	for _, omission := range slices.Concat(synced.Withheld, synced.DroppedDeletions) {
+	for _, omission := range synced.Withheld {
 		// A withheld path was ignored, so it was no part of the change.
 		if omission.Reason != reasonWithheld && (len(selectedPaths) == 0 || overlapsSelection(omission.Path, selectedPaths)) {
 			causes = append(causes, omission)
