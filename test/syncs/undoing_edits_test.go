@@ -97,10 +97,11 @@ func TestSyncRefusesNeitherIgnoredOutputNorAnEditThatArrives(t *testing.T) {
 	directory := f.CreateCheckout()
 	campaigntest.EditFiles(t, directory, tree{"parser.c": "2", "new": "1"})
 	f.SaveFiles("other", tree{"new": "1"})
-	for _, position := range []string{"4", "2", "1"} {
+	for _, position := range []string{"4", "2"} {
 		f.RunIn(directory, 0, "sync", "--at", position)
 	}
-	require.Equal(t, tree{"parser.c": "1"}, gittest.ReadTree(t, directory))
+	require.Contains(t, f.RunIn(directory, exitConflict, "sync", "--at", "1").Stderr, "parser.c: not written")
+	require.Equal(t, tree{"parser.c": "2"}, gittest.ReadTree(t, directory))
 }
 
 func TestSyncRefusesAnUndoingEditThatAnEarlierRuleIgnores(t *testing.T) {

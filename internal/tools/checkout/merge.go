@@ -20,6 +20,8 @@ func (r *syncRun) mergeEdit(ctx context.Context, u *update, local *localFile, ta
 	switch {
 	case local.fileState == getEntryState(&u.target) && u.isBeforeLatest && (!isOmitted || r.isListedEdit(u.target.Path)):
 		u.blockReason = reasonIrreversible // it would be no edit relative to the new base
+	case local.fileState == getEntryState(&u.target) && u.isBeforeLatest:
+		u.action, u.blockReason = actionSkip, "your ignored file equals it, and stays untracked so that the sync back keeps it"
 	case local.fileState == getEntryState(&u.target):
 		u.isLocalEqual = true
 	case isOmitted:
