@@ -94,3 +94,15 @@ func TestRebaseDoesNotStopAgainAtAResolvedConflict(t *testing.T) {
 	f.RunIn(directory, 0, "save", "--rebase", "--resolved", "logo")
 	require.Equal(t, "\x002", f.Run("cat", "logo"))
 }
+
+// A lost save and a sync leave the state of a rebase that was killed before its second attempt.
+func TestRepeatedRebaseDoesNotOmitANewlyIgnoredFile(t *testing.T) {
+	f := startFixture(t)
+	directory := f.createLosingCheckout(tree{}, tree{"src/gen/new": "1"}, tree{".gitignore": "gen\n"})
+	f.RunIn(directory, exitConflict, "save")
+	f.RunIn(directory, 0, "sync")
+	refusal := f.RunIn(directory, 1, "save", "--rebase").Stderr
+	require.EqualValues(t, 3, f.GetHead())
+	f.runAdvisedCommand(directory, refusal)
+	require.Equal(t, "gen/new main", f.listFiles("src"))
+}

@@ -147,3 +147,12 @@ func (s *scanner) storeFindings() error {
 		return state.putWithheldEntries(withheldEntries)
 	})
 }
+
+func listOmittedPaths(omissions []Omission, reason string) (paths []string) {
+	for _, omission := range omissions {
+		if omission.Reason == reason {
+			paths = append(paths, omission.Path)
+		}
+	}
+	return paths
+}

@@ -3,6 +3,7 @@ package checkout
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // The backoff between two attempts of SaveWithRebase.
@@ -55,6 +57,16 @@ func (c *Checkout) SaveWithRebase(
 		}
 		options.hasCheckedPaths = options.hasCheckedPaths || result.Receipt != nil
 	}
+}
+
+// checkRebaseIsComplete refuses a rebase that omits a newly ignored file, because the sync of a killed rebase may have ignored it.
+func checkRebaseIsComplete(options SaveOptions, changes *LocalChanges) error {
+	paths := listOmittedPaths(changes.Skipped, reasonNewlyIgnored)
+	if !options.rebases || len(paths) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s was an unsaved edit until a rule that ignores it arrived; %s",
+		gitformat.QuotePath(paths[0]), formatInclusionAdvice(paths, options, changes.rules.excludes))
 }
 
 // listStopCauses returns the paths for which the next attempt would lose like lost, or would lack a part of that change.

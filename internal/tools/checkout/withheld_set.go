@@ -236,12 +236,7 @@ func (w *withheldSet) listChangedEntries() (map[string]withheldEntry, error) {
 
 // checkPossibleCopies refuses a save whose scan has skipped a possible copy.
 func (f *ruleFiles) checkPossibleCopies(skipped []Omission, options SaveOptions) error {
-	var copyPaths []string
-	for _, omission := range skipped {
-		if omission.Reason == reasonPossibleCopy {
-			copyPaths = append(copyPaths, omission.Path)
-		}
-	}
+	copyPaths := listOmittedPaths(skipped, reasonPossibleCopy)
 	if len(copyPaths) == 0 {
 		return nil
 	}
