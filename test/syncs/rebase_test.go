@@ -106,3 +106,16 @@ func TestRepeatedRebaseDoesNotOmitANewlyIgnoredFile(t *testing.T) {
 	f.runAdvisedCommand(directory, refusal)
 	require.Equal(t, "gen/new main", f.listFiles("src"))
 }
+
+func TestRebaseStopsAtAnIncludedFileInAMovedDirectory(t *testing.T) {
+	f := startFixture(t)
+	directory := f.createLosingCheckout(tree{".gitignore": "gen\n", "old/kept": "1"},
+		tree{"old/gen/included": "2", "old/gen/ignored": "3"}, tree{"old/kept": absent, "new/kept": "1"})
+	for range 2 {
+		stderr := f.RunIn(directory, exitConflict, "save", "--rebase", "--include", "old/gen/included").Stderr
+		require.Contains(t, stderr, "old/gen/included: new here")
+		require.NotContains(t, stderr, "gen/ignored")
+	}
+	f.RunIn(directory, 0, "save", "--include", "old/gen/included", "--resolved", "old/gen/included")
+	require.Equal(t, "gen/included", f.listFiles("old"))
+}

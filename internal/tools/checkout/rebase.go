@@ -45,7 +45,7 @@ func (c *Checkout) SaveWithRebase(
 		if err != nil || len(result.StopCauses) > 0 {
 			return result, err
 		}
-		synced, err := c.Sync(ctx, store, cache, head.Position)
+		synced, err := c.syncIncluding(ctx, store, cache, head.Position, options.IncludedPaths)
 		if err != nil {
 			return nil, err
 		}

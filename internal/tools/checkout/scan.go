@@ -177,7 +177,7 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *pathrules.Sc
 		return true, nil
 	case s.isDeletedInStore(path):
 		s.addNewFile(directory, path, info)
-	case isIgnored && !s.newlyIgnoredPaths[path] && !s.isIncludedByName(path, info.IsDir()):
+	case isIgnored && !s.newlyIgnoredPaths[path] && !isIncludedByName(s.includedPaths, path, info.IsDir()):
 	case isReservedPath(name) || change.ValidatePath(name) != nil:
 		s.addSkipped(path, "its name is reserved")
 	case !s.isInsidePrefixes(path, info.IsDir()):
@@ -191,8 +191,8 @@ func (s *scanner) scanChild(directory *os.Root, name string, scope *pathrules.Sc
 }
 
 // isIncludedByName reports whether includedPaths name the file at path itself, or something below the directory.
-func (s *scanner) isIncludedByName(path string, isDirectory bool) bool {
-	return slices.ContainsFunc(s.includedPaths, func(included string) bool {
+func isIncludedByName(includedPaths []string, path string, isDirectory bool) bool {
+	return slices.ContainsFunc(includedPaths, func(included string) bool {
 		return isDirectory && change.HasPrefix(included, path) || !isDirectory && included == path
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// listUnsavedFiles returns the files at or below directory that are tracked, have a conflict, or were edits before the sync.
+// listUnsavedFiles returns the files at or below directory that are tracked, have a conflict, are included, or were edits before the sync.
 func (r *syncRun) listUnsavedFiles(directory string) (paths []string, err error) {
 	if !r.hasPath(directory) {
 		return nil, nil
@@ -21,7 +21,9 @@ func (r *syncRun) listUnsavedFiles(directory string) (paths []string, err error)
 
 func (r *syncRun) visitUnsavedFiles(state *transaction, cursor *localfs.Cursor, path string, isDirectory bool, visit func(string)) error {
 	isKnown := state.hasPathAtOrBelow(recordsBucket, path) || state.hasPathAtOrBelow(conflictsBucket, path)
-	if !isKnown {
+	isIncluded := isIncludedByName(r.includedPaths, path, isDirectory) ||
+		overlapsSelection(path, r.includedPaths) && state.hasPathAtOrBelow(newlyIgnoredBucket, path)
+	if !isKnown && !isIncluded {
 		if isOmitted, err := r.withheld.isIgnoredOrWithheld(r.withheld.rules.former, path, isDirectory); err != nil || isOmitted {
 			return err
 		}
