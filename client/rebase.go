@@ -17,7 +17,7 @@ import (
 // That receipt is a conflict, without an error, if the change does not merge (RebaseChange names the cause), or
 // if the agent has meanwhile submitted a later change. With an error, StatusConflict means that no attempt applies.
 func (a *Agent) SaveWithRebase(ctx context.Context, c Change) (Receipt, error) {
-	pacer := a.client.newRetryPacer()
+	pacer := a.client.NewRetryPacer()
 	receipt, err := a.Save(ctx, c)
 	if err != nil {
 		return receipt, err
@@ -27,17 +27,17 @@ func (a *Agent) SaveWithRebase(ctx context.Context, c Change) (Receipt, error) {
 
 // RetryWithRebase continues as SaveWithRebase does after its first attempt. receipt must be the outcome of c, as from Submit.
 func (a *Agent) RetryWithRebase(ctx context.Context, c Change, receipt Receipt) (Receipt, error) {
-	return a.retryWithRebase(ctx, a.client.newRetryPacer(), c, receipt)
+	return a.retryWithRebase(ctx, a.client.NewRetryPacer(), c, receipt)
 }
 
-func (a *Agent) retryWithRebase(ctx context.Context, pacer *retryPacer, c Change, receipt Receipt) (_ Receipt, err error) {
+func (a *Agent) retryWithRebase(ctx context.Context, pacer *RetryPacer, c Change, receipt Receipt) (_ Receipt, err error) {
 	// The next sequence of a fenced agent may be behind its last receipt. Its retry then fails with ErrFenced.
 	for err == nil && receipt.Status == StatusConflict && a.NextSequence() <= receipt.Sequence+1 {
 		lost := rebase.NewChange(receipt, c.buildRequest().Files)
 		if lost.CheckReceipt() != nil {
 			break
 		}
-		if err := pacer.waitForTurn(ctx, receipt); err != nil {
+		if err := pacer.WaitForTurn(ctx, receipt); err != nil {
 			return receipt, err
 		}
 		c = Change{Message: c.Message, Files: slices.Clone(c.Files)}

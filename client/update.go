@@ -74,7 +74,7 @@ func listEditOperations(files []File, contents map[string][]byte) []Operation {
 
 // saveUntilCurrent saves the result of buildOperations, and starts again after a VersionMismatch.
 func (a *Agent) saveUntilCurrent(ctx context.Context, message string, buildOperations func() ([]Operation, error)) (Receipt, error) {
-	for pacer := a.client.newRetryPacer(); ; {
+	for pacer := a.client.NewRetryPacer(); ; {
 		operations, err := buildOperations()
 		if err != nil {
 			return Receipt{}, err
@@ -83,7 +83,7 @@ func (a *Agent) saveUntilCurrent(ctx context.Context, message string, buildOpera
 		if err != nil || !slices.ContainsFunc(receipt.Conflicts, func(conflict Conflict) bool { return conflict.Reason == VersionMismatch }) {
 			return receipt, err
 		}
-		if err := pacer.waitForTurn(ctx, receipt); err != nil {
+		if err := pacer.WaitForTurn(ctx, receipt); err != nil {
 			return receipt, err
 		}
 	}

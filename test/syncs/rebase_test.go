@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
 // createLosingCheckout returns a checkout whose next save loses on src/main, with an edit that merges cleanly.
@@ -118,4 +120,18 @@ func TestRebaseStopsAtAnIncludedFileInAMovedDirectory(t *testing.T) {
 	}
 	f.RunIn(directory, 0, "save", "--include", "old/gen/included", "--resolved", "old/gen/included")
 	require.Equal(t, "gen/included", f.listFiles("old"))
+}
+
+func TestRebaseReportsItsTimeout(t *testing.T) {
+	f := startFixture(t)
+	local, err := checkout.Open(f.createLosingCheckout(tree{}, tree{}, tree{}))
+	require.NoError(t, err)
+	defer local.Close()
+	store, err := client.Dial(t.Context(), client.Config{Servers: local.GetSettings().Servers})
+	require.NoError(t, err)
+	defer store.Close()
+	result, err := local.SaveWithRebase(t.Context(), store, nil, checkout.SaveOptions{}, time.Now())
+	require.NoError(t, err)
+	require.Len(t, result.StopCauses, 1)
+	require.Contains(t, result.StopCauses[0].Reason, "--timeout")
 }

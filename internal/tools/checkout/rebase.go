@@ -10,21 +10,20 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
-// The backoff between two attempts of SaveWithRebase.
-const minRebaseBackoff, maxRebaseBackoff = 10 * time.Millisecond, time.Second
-
 // SaveWithRebase is Save, repeated after a Sync to the head while the change loses and that sync leaves it whole.
-// It starts no attempt after deadline. It never syncs an asserted file, because the user has not seen that version.
+// It waits for a turn before each sync, but not beyond deadline.
+// It never syncs an asserted file, because the user has not seen that version.
 func (c *Checkout) SaveWithRebase(
 	ctx context.Context, store *client.Client, cache *contentcache.Cache, options SaveOptions, deadline time.Time,
 ) (*SaveResult, error) {
 	options.rebases = true
 	var renamed []Rename
-	for delays := retry.NewBackoff(minRebaseBackoff, maxRebaseBackoff); ; {
+	turnContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for pacer := store.NewRetryPacer(); ; {
 		result, err := c.Save(ctx, store, options)
 		if err != nil {
 			return result, err
@@ -34,8 +33,11 @@ func (c *Checkout) SaveWithRebase(
 		if lost == nil || lost.Status == client.StatusApplied || len(result.Unresolved) > 0 || hasConflictAt(lost, options.AssertedPaths) {
 			return result, nil
 		}
-		if delay := delays.NextBackOff(); time.Now().Add(delay).After(deadline) || !retry.Sleep(ctx, delay) {
-			return result, nil
+		if pacer.WaitForTurn(turnContext, *lost) != nil {
+			for _, conflict := range lost.Conflicts[:min(1, len(lost.Conflicts))] {
+				result.StopCauses = []Omission{{conflict.Path, "every attempt lost until --timeout ended"}}
+			}
+			return result, ctx.Err()
 		}
 		head, err := store.GetHead(ctx)
 		if err != nil {
