@@ -3,6 +3,7 @@ package syncs
 import (
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -80,4 +81,21 @@ func TestKilledChangeOfPrefixesResumes(t *testing.T) {
 	f.Invoke(testcluster.Invocation{Arguments: []string{"sync", "--remove", "old", "--add", "new"}, Directory: directory})
 	require.Equal(t, campaigntest.PrependDirectory("new", files), gittest.ReadTree(t, directory))
 	require.Empty(t, f.RunIn(directory, 0, "changes").Stdout)
+}
+
+func TestRefusedPrefixRemovalAdvisesCommandsThatSucceed(t *testing.T) {
+	f := startFixture(t)
+	for index, expected := range []string{"edited new", "deleted edited"} {
+		name := []string{"save", "discard"}[index]
+		root, directory := f.createPrefixedCheckout(name, "", tree{"src/edited": "1", "src/deleted": "2", "lib/kept": "3"})
+		campaigntest.EditFiles(t, directory, tree{"src/edited": "4", "src/deleted": absent, "src/new": "5", "lib/kept": "6"})
+		arguments := []string{"sync", "--remove", name, "--add", name + "/lib"}
+		advice := regexp.MustCompile("run `([^`]*)`").FindAllStringSubmatch(f.RunIn(root, 1, arguments...).Stderr, -1)
+		require.Len(t, advice, 2)
+		output, exitCode := f.runScript(root, advice[index][1])
+		require.Zero(t, exitCode, output)
+		f.RunIn(root, 0, arguments...)
+		require.Equal(t, expected, f.listFiles(name+"/src"))
+		require.Equal(t, "modified "+name+"/lib/kept\n", f.RunIn(root, 0, "changes").Stdout)
+	}
 }

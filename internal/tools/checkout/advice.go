@@ -66,6 +66,23 @@ func formatSaveArguments(options SaveOptions) string {
 	return strings.Join(words, " ")
 }
 
+// formatDiscardCommand returns a shell command for the checkout's root. newPaths go first, because one may block a restore.
+func formatDiscardCommand(trackedPaths, newPaths []string) string {
+	var commands []string
+	addCommand := func(command string, paths []string) {
+		words := []string{command, "--"}
+		for _, path := range paths {
+			words = append(words, gitformat.QuoteShellWord(path))
+		}
+		if len(paths) > 0 {
+			commands = append(commands, strings.Join(words, " "))
+		}
+	}
+	addCommand("rm", newPaths)
+	addCommand("cutlog restore", trackedPaths)
+	return strings.Join(commands, " && ")
+}
+
 // formatPathList returns an indented line for each of the first paths.
 func formatPathList(paths []string) string {
 	var list strings.Builder

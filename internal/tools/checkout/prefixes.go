@@ -79,20 +79,33 @@ func (c *Checkout) checkLeavingPaths(ctx context.Context, removed, next []string
 	if err != nil {
 		return err
 	}
-	var paths []string
+	var trackedPaths, newPaths []string
+	isSavable := true
+	for _, path := range listOmittedPaths(changes.Skipped, reasonDeferredDeletion) {
+		changes.Files = append(changes.Files, LocalChange{Path: path, Conflict: ConflictDeletedLocally}) // no save accepts it here
+	}
 	for _, edit := range changes.Files {
-		paths = append(paths, edit.Path)
-	}
-	for _, omission := range changes.Skipped {
-		if omission.Reason == reasonDeferredDeletion {
-			paths = append(paths, omission.Path)
+		switch {
+		case isSelected(edit.Path, next):
+			continue
+		case edit.isNewFile:
+			newPaths = append(newPaths, edit.Path)
+		default:
+			trackedPaths = append(trackedPaths, edit.Path)
 		}
+		isSavable = isSavable && edit.Conflict == ""
 	}
-	if paths = slices.DeleteFunc(paths, func(path string) bool { return isSelected(path, next) }); len(paths) > 0 {
-		return fmt.Errorf("nothing was changed, because these unsaved edits would leave the checkout:%s\nsave or discard them first",
-			formatPathList(paths))
+	paths := slices.Sorted(slices.Values(slices.Concat(trackedPaths, newPaths)))
+	if len(paths) == 0 {
+		return nil
 	}
-	return nil
+	advice := fmt.Sprintf("run `%s` to discard them", formatDiscardCommand(trackedPaths, newPaths))
+	if isSavable {
+		options := SaveOptions{Paths: paths, AllowDeletions: true}
+		advice = fmt.Sprintf("run `cutlog save %s` to save them, or %s", formatSaveArguments(options), advice)
+	}
+	return fmt.Errorf("nothing was changed, because these unsaved edits would leave the checkout:%s\nin the checkout's root, %s",
+		formatPathList(paths), advice)
 }
 
 // listArrivingPaths returns the files of snapshot that are inside the prefixes next, and outside previous.
