@@ -57,3 +57,37 @@ func TestRestoreDiscardsARemovalThatLaterCopiesHaveSaved(t *testing.T) {
 		})
 	}
 }
+
+// A restore of release ce48c43 left the directory of a removed node in the earlier history. Its name sorts before the members'.
+func TestRemovedNodeOfAnEarlierHistoryBlocksNoStartAndNoRestore(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	c.WaitUntilHealthy()
+	c.Stop()
+	earlierDisks := copyDisks(c.Nodes)
+	c.Resume()
+	removed := c.GetNode("aggregator-1")
+	c.RemoveNode(removed)
+	c.Stop()
+	c.RestoreCopies()
+	c.Resume()
+	createFiles(t, c, "a", "first")
+	c.Stop()
+	removed.RestoreDisk(earlierDisks[removed.Name])
+	c.Resume()
+	requireHistory(t, c, "first")
+	c.Stop()
+
+	member := c.GetNode("aggregator-2")
+	member.RestoreDisk(earlierDisks[member.Name])
+	refusal := c.Invoke(testcluster.Invocation{Arguments: []string{"cluster", "restore-copies", "--data-dir", c.Directory}})
+	require.Equal(t, 1, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, member.DataDirectory+" holds history")
+	member.Wipe()
+
+	historyID := c.RestoreCopies()
+	failovertest.StartNodes(c.Nodes)
+	c.FinishRestore()
+	requireHistory(t, c, "first")
+	require.Equal(t, historyID, c.Dial().GetHistoryID())
+}

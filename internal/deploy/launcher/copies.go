@@ -75,12 +75,27 @@ func ConfirmMove(dataDirectory string) (copyCount int, err error) {
 // It can be repeated after an interruption.
 func RestoreCopies(ctx context.Context, dataDirectory, historyID string) (string, error) {
 	err := editStoppedNodes(dataDirectory, func(directories []*node.StoppedDirectory) error {
-		historyID = cmp.Or(historyID, drawHistoryID(directories))
+		members := slices.DeleteFunc(slices.Clone(directories), func(directory *node.StoppedDirectory) bool {
+			return slices.ContainsFunc(directories, directory.IsRemovedIn)
+		})
+		if historyID == "" {
+			if len(members) == 0 {
+				return fmt.Errorf("%s holds only removed nodes; run the command first on a host with a sequencer", dataDirectory)
+			}
+			var err error
+			if historyID, err = drawCheckedHistoryID(members); err != nil {
+				return err
+			}
+		}
 		directories = slices.DeleteFunc(directories, func(directory *node.StoppedDirectory) bool { return directory.HasJoined(historyID) })
 		if len(directories) == 0 {
 			return fmt.Errorf("the nodes in %s have run in history %s already; without --history, the command begins another",
 				dataDirectory, historyID)
 		}
+		// A node that was removed in an earlier history never starts again.
+		directories = slices.DeleteFunc(directories, func(directory *node.StoppedDirectory) bool {
+			return !slices.Contains(members, directory) && directory.CheckRestore(historyID) != nil
+		})
 		for _, directory := range directories {
 			if err := cmp.Or(checkOwnArchive(directory), directory.CheckRestore(historyID)); err != nil {
 				return err
@@ -104,6 +119,20 @@ func RestoreCopies(ctx context.Context, dataDirectory, historyID string) (string
 		return nil
 	})
 	return historyID, err
+}
+
+// drawCheckedHistoryID refuses directories of several histories. It lists them all, because any of them may be the stale one.
+func drawCheckedHistoryID(directories []*node.StoppedDirectory) (string, error) {
+	historyID := drawHistoryID(directories)
+	if !slices.ContainsFunc(directories, func(directory *node.StoppedDirectory) bool { return directory.CheckRestore(historyID) != nil }) {
+		return historyID, nil
+	}
+	var descriptions strings.Builder
+	for _, directory := range directories {
+		fmt.Fprintf(&descriptions, "\n  %s holds history %q", directory.Path, directory.HistoryID)
+	}
+	return "", fmt.Errorf("the directories are of several histories; move away those of removed nodes and of other backups, "+
+		"and repeat the command:%s", descriptions.String())
 }
 
 // drawHistoryID keeps the ID of a restore that is pending, which other hosts may have too.

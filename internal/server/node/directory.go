@@ -70,11 +70,26 @@ func loadState(directory string) (*savedState, error) {
 // last saved. A missing or unreadable state is skipped; its node reports it.
 func RestoreViews(parentDirectory string, views *cluster.ViewHolder) {
 	entries, _ := os.ReadDir(parentDirectory)
+	var states []*savedState
 	for _, entry := range entries {
 		if state, err := loadState(filepath.Join(parentDirectory, entry.Name())); err == nil && state != nil {
-			views.Update(&state.View)
+			states = append(states, state)
 		}
 	}
+	// views keeps the first history ID that it gets, and a removed node may have that of the history before a restore.
+	for _, isRemoved := range []bool{false, true} {
+		for _, state := range states {
+			if slices.ContainsFunc(states, state.isRemovedIn) == isRemoved {
+				views.Update(&state.View)
+			}
+		}
+	}
+}
+
+// isRemovedIn reports whether the view of other has the removal of the node that saved s.
+func (s *savedState) isRemovedIn(other *savedState) bool {
+	member, _ := other.View.FindNode(s.Node)
+	return member.Removed && other.View.ClusterID == s.View.ClusterID
 }
 
 // HasNodeRun is false only if directory has neither of the files that a node creates at its start.

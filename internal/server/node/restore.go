@@ -67,6 +67,11 @@ func (d *StoppedDirectory) IsRestorePending() bool {
 	return d.witness.Origin == protocol.OriginRestored
 }
 
+// IsRemovedIn reports whether the saved view of other has the removal of this directory's node.
+func (d *StoppedDirectory) IsRemovedIn(other *StoppedDirectory) bool {
+	return d.saved != nil && other.saved != nil && d.saved.isRemovedIn(other.saved)
+}
+
 // GetArchiveURL returns that of the saved view, or "".
 func (d *StoppedDirectory) GetArchiveURL() string {
 	if d.saved == nil {
@@ -92,7 +97,7 @@ func (d *StoppedDirectory) CheckRestore(historyID string) error {
 	if isRedrawn || d.HistoryID == historyID || cluster.IsRestoreOf(historyID, d.HistoryID) {
 		return nil
 	}
-	return fmt.Errorf("%s holds history %s, but %s restores another; put a copy from the same backup there, or empty that directory",
+	return fmt.Errorf("%s holds history %s, but %s restores another; put a copy from the same backup there, or move that directory away",
 		d.Path, d.HistoryID, historyID)
 }
 
