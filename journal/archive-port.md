@@ -47,3 +47,9 @@ a moved voter, and the faults around one segment.
 - A restore from copies gives the cluster a new history ID, and the archive then refuses it, so checkpoints stop.
 - Verdicts on undecodable files are kept beside the Raft state, so a checkpoint omits them.
 - A permanently unreadable block keeps its log file, and so a collection, waiting.
+
+## A timeout that the port shortened
+
+The archive's branch had merged the 30 s timeout of a batch of content into `PageTimeout`, 10 s, and git applied that without a conflict.
+Six batches of 1 MiB can queue on one connection, which takes 12 s at 512 KiB/s. `TestLargeReadOutlastsItsTimeoutWhileTheIndexerFetchesIt`
+passed in three full runs and failed in the fourth. The batch has its 30 s again.
