@@ -60,6 +60,10 @@ there the command deletes the history's claim, and the new leader claims it. Bef
   It now reuses an ID only if no directory beside it has run in that history.
 - Responding to every gate query does not end the stall beside lost commits, because the conflicting log can supply the floor. Each side now counts the other as empty.
 
+- `--history` first took any ID of the right source. A script that passed an earlier restore's ID on every host gave that history's positions to other changes.
+  No host can tell that from a late copy, which takes the same command. Now the witness file records that its host drew the ID, and the leader commits only after one such node has reported.
+  A further cause for `finish-restore` was rejected, because most restores need that command anyway. The cost: if the drawing host loses its directories before the commit, every host repeats the command.
+
 ## What remains
 
 A rolled-back snapshot without the command is still unnoticed. The survey still does not read a replaced log server, because the successors could not copy from it.

@@ -62,6 +62,8 @@ type WitnessReport struct {
 	IsConfirmed bool
 	// IsFinal means that the directory is a copy of a node that had stored its last Point as it stopped.
 	IsFinal bool
+	// HasDrawnID means that the pending restore drew HistoryID for this directory.
+	HasDrawnID bool
 }
 
 // Code implements codec.Value.
@@ -71,6 +73,7 @@ func (r *WitnessReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Origin)
 	c.Bool(&r.IsConfirmed)
 	c.Bool(&r.IsFinal)
+	c.Bool(&r.HasDrawnID)
 }
 
 // HistoryVerdict responds to the WitnessReport in a heartbeat.

@@ -78,6 +78,7 @@ func RestoreCopies(ctx context.Context, dataDirectory, historyID string) (string
 		members := slices.DeleteFunc(slices.Clone(directories), func(directory *node.StoppedDirectory) bool {
 			return slices.ContainsFunc(directories, directory.IsRemovedIn)
 		})
+		drawnID := findDrawnHistoryID(members)
 		if historyID == "" {
 			if len(members) == 0 {
 				return fmt.Errorf("%s holds only removed nodes; run the command first on a host with a sequencer", dataDirectory)
@@ -86,6 +87,7 @@ func RestoreCopies(ctx context.Context, dataDirectory, historyID string) (string
 			if historyID, err = drawCheckedHistoryID(members); err != nil {
 				return err
 			}
+			drawnID = historyID
 		}
 		directories = slices.DeleteFunc(directories, func(directory *node.StoppedDirectory) bool { return directory.HasJoined(historyID) })
 		if len(directories) == 0 {
@@ -112,7 +114,7 @@ func RestoreCopies(ctx context.Context, dataDirectory, historyID string) (string
 			}
 		}
 		for _, directory := range directories {
-			if err := directory.BeginRestore(historyID); err != nil {
+			if err := directory.BeginRestore(historyID, drawnID); err != nil {
 				return fmt.Errorf("restore %s: %w", directory.Path, err)
 			}
 		}
@@ -135,22 +137,42 @@ func drawCheckedHistoryID(directories []*node.StoppedDirectory) (string, error) 
 		"and repeat the command:%s", descriptions.String())
 }
 
-// drawHistoryID keeps the ID of a restore that is pending, which other hosts may have too.
-func drawHistoryID(directories []*node.StoppedDirectory) string {
-	sourceID := ""
-	for _, directory := range directories {
+// listPendingDirectories omits those whose restore another of directories has seen commit.
+func listPendingDirectories(directories []*node.StoppedDirectory) []*node.StoppedDirectory {
+	return slices.DeleteFunc(slices.Clone(directories), func(directory *node.StoppedDirectory) bool {
 		hasJoined := func(other *node.StoppedDirectory) bool { return other.HasJoined(directory.HistoryID) }
-		if directory.IsRestorePending() && !slices.ContainsFunc(directories, hasJoined) {
-			return directory.HistoryID
-		}
-		sourceID = cmp.Or(sourceID, directory.HistoryID)
+		return !directory.IsRestorePending() || slices.ContainsFunc(directories, hasJoined)
+	})
+}
+
+// findDrawnHistoryID returns the ID that this host has drawn for a pending restore, or "".
+func findDrawnHistoryID(directories []*node.StoppedDirectory) string {
+	pending := listPendingDirectories(directories)
+	if index := slices.IndexFunc(pending, (*node.StoppedDirectory).HasDrawnID); index >= 0 {
+		return pending[index].HistoryID
+	}
+	return ""
+}
+
+// drawHistoryID keeps an ID that this host has drawn already, which other hosts may have too.
+func drawHistoryID(directories []*node.StoppedDirectory) string {
+	if drawnID := findDrawnHistoryID(directories); drawnID != "" {
+		return drawnID
 	}
 	var random [20]byte
 	rand.Read(random[:])
+	nonce := binary.BigEndian.Uint32(random[:])
+	if pending := listPendingDirectories(directories); len(pending) > 0 {
+		return cluster.ReplaceHistoryNonce(pending[0].HistoryID, nonce)
+	}
+	sourceID := ""
+	for _, directory := range directories {
+		sourceID = cmp.Or(sourceID, directory.HistoryID)
+	}
 	if sourceID == "" { // the copies are from a release without history IDs
 		sourceID = fmt.Sprintf("%x", random[4:])
 	}
-	return cluster.MakeRestoredHistoryID(sourceID, binary.BigEndian.Uint32(random[:]))
+	return cluster.MakeRestoredHistoryID(sourceID, nonce)
 }
 
 // checkOwnArchive refuses an archive that was not copied with the directories: the original's checkpoints have replaced its objects.

@@ -67,6 +67,9 @@ func (d *StoppedDirectory) IsRestorePending() bool {
 	return d.witness.Origin == protocol.OriginRestored
 }
 
+// HasDrawnID reports whether the pending restore drew HistoryID for this directory.
+func (d *StoppedDirectory) HasDrawnID() bool { return d.witness.HasDrawnID }
+
 // IsRemovedIn reports whether the saved view of other has the removal of this directory's node.
 func (d *StoppedDirectory) IsRemovedIn(other *StoppedDirectory) bool {
 	return d.saved != nil && other.saved != nil && d.saved.isRemovedIn(other.saved)
@@ -101,10 +104,10 @@ func (d *StoppedDirectory) CheckRestore(historyID string) error {
 		d.Path, d.HistoryID, historyID)
 }
 
-// BeginRestore moves the directory to the history historyID, which CheckRestore has accepted.
+// BeginRestore moves the directory to the history historyID, which CheckRestore has accepted. drawnID is the ID that this host drew, or "".
 // The witness file comes first: until the markers name its history too, the node refuses to start.
-func (d *StoppedDirectory) BeginRestore(historyID string) error {
-	record := WitnessRecord{HistoryID: historyID, Origin: protocol.OriginRestored}
+func (d *StoppedDirectory) BeginRestore(historyID, drawnID string) error {
+	record := WitnessRecord{HistoryID: historyID, Origin: protocol.OriginRestored, HasDrawnID: historyID == drawnID}
 	if d.witness.HistoryID == d.HistoryID {
 		record.Progress, record.IsFinal = d.witness.Progress, d.witness.IsFinal
 	}

@@ -41,12 +41,12 @@ func TestRestoreKeepsTheCommitPointAndOnlyAVotersView(t *testing.T) {
 	for self, keepsView := range map[cluster.NodeID]bool{1: true, 2: false} {
 		directory := writeStoppedNode(t, self)
 		for range 2 {
-			require.NoError(t, inspectDirectory(t, directory).BeginRestore(historyID))
+			require.NoError(t, inspectDirectory(t, directory).BeginRestore(historyID, historyID))
 			markedID, err := loadHistoryID(directory)
 			require.NoError(t, err)
 			record, err := loadWitnessRecord(directory, markedID)
 			require.NoError(t, err)
-			require.Equal(t, WitnessRecord{historyID, makeProgress(1, 10, 2, 20), protocol.OriginRestored, true}, record)
+			require.Equal(t, WitnessRecord{historyID, makeProgress(1, 10, 2, 20), protocol.OriginRestored, true, true}, record)
 			saved, err := loadState(directory)
 			require.NoError(t, err)
 			require.Equal(t, keepsView, saved != nil && saved.View.IsRestorePending)
@@ -62,7 +62,7 @@ func TestNodeRefusesAnInterruptedRestoreUntilItIsRepeated(t *testing.T) {
 	_, err := loadWitnessRecord(directory, sourceID)
 	require.ErrorContains(t, err, "cutlog cluster restore-copies --history "+historyID)
 	require.NoError(t, inspectDirectory(t, directory).CheckRestore(historyID))
-	require.NoError(t, inspectDirectory(t, directory).BeginRestore(historyID))
+	require.NoError(t, inspectDirectory(t, directory).BeginRestore(historyID, historyID))
 	markedID, err := loadHistoryID(directory)
 	require.NoError(t, err)
 	require.Equal(t, historyID, markedID)
@@ -73,7 +73,7 @@ func TestRestoreRefusesACopyOfAnotherHistory(t *testing.T) {
 	for _, otherSourceID := range []string{firstID, "fedcba9876543210fedcba9876543210"} {
 		require.Error(t, inspectDirectory(t, directory).CheckRestore(cluster.MakeRestoredHistoryID(otherSourceID, 2)))
 	}
-	require.NoError(t, inspectDirectory(t, directory).BeginRestore(firstID))
+	require.NoError(t, inspectDirectory(t, directory).BeginRestore(firstID, firstID))
 	secondID := cluster.MakeRestoredHistoryID(sourceID, 2)
 	require.NoError(t, inspectDirectory(t, directory).CheckRestore(secondID), "two hosts have each drawn an ID")
 	require.NoError(t, replaceWitnessFile(directory, WitnessRecord{HistoryID: firstID}))

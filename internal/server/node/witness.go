@@ -14,6 +14,8 @@ type WitnessRecord struct {
 	Origin    protocol.DirectoryOrigin
 	// IsFinal means that the node wrote Progress as it stopped. A copy keeps the value until a leader confirms it.
 	IsFinal bool
+	// HasDrawnID means that the pending restore drew HistoryID for this directory, instead of taking it from the operator.
+	HasDrawnID bool
 }
 
 func (r WitnessRecord) isCopied() bool {
@@ -83,7 +85,7 @@ func (w *Witness) buildReport(historyID string) protocol.WitnessReport {
 	}
 	return protocol.WitnessReport{
 		HistoryID: w.record.HistoryID, Point: w.record.Progress.Last, Origin: w.record.Origin, IsConfirmed: w.isConfirmed,
-		IsFinal: w.record.IsFinal,
+		IsFinal: w.record.IsFinal, HasDrawnID: w.record.HasDrawnID,
 	}
 }
 

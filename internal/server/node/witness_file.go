@@ -41,6 +41,7 @@ func (s *storedWitness) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Origin)
 	c.Bool(&s.IsFinal)
 	codec.Uint(c, &s.fileID.Inode)
+	c.Bool(&s.HasDrawnID)
 }
 
 func encodeWitness(stored *storedWitness) []byte {

@@ -34,7 +34,7 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"indexer/slotstore/manifest.go", " || disk.IsDamageError(err)", "", "TestUnreadableManifestDeletesSlots"},
 	{"resolver/store/store.go", "disk.FlushAndDropCache(file), ", "", "TestBlocksOfAFailedFlushAreResolvedAgain"},
 	{"resolver/store/writer.go", "return classifyReadError(name, err)", "return nil", "TestChunkThatIsLostWhileOpenIsDamage/replaced"},
-	{"node/run.go", "disk.GuardFS(vfs.Default, p.checkDirectory)", "vfs.Default", "TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
+	{"node/run.go", "disk.GuardFS(fileSystem, p.checkDirectory)", "fileSystem", "TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
 	{"node/directory_flush.go", " || entry.Type().IsRegular()", "", "TestStartFlushesEveryFileExceptTheLock"},
 	{"node/directory_flush.go", "roots = append(roots, target)", "_ = target", "TestStartFlushesStoresBehindSymlinks"},
 	{"node/resources.go", "if p.storesData() && errors.Is(disk.CheckOpenFile(", "if false && errors.Is(disk.CheckOpenFile(",
@@ -43,7 +43,7 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"logserver/logstore/checkpoint.go", "disk.RemoveDirectory(s.options.FS, ", "s.options.FS.RemoveAll(",
 		"TestIndexWithACorruptInodeIsRebuilt"},
 	{"indexer/slotstore/manifest.go", "if disk.IsDamageError(err) {", "if false {", "TestManifestWithACorruptInodeIsReplaced"},
-	{"resolver/store/store.go", "disk.RemoveDirectory(options.FS, ", "options.FS.RemoveAll(", "TestStoreWithACorruptInodeIsDiscarded"},
+	{"resolver/store/store.go", "disk.RemoveDirectory(files, temporaryPath)", "files.RemoveAll(temporaryPath)", "TestStoreWithACorruptInodeIsDiscarded"},
 }
 
 func TestMutations(t *testing.T) {

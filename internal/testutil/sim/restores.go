@@ -180,8 +180,10 @@ func (s *simulation) restoreBackup(backup map[*process]diskImage, expectedHead u
 		s.newestView = backup[s.getNode(s.newestView.ListVoters()[0])].view
 	}
 	s.restoredHistoryID = historyID
-	for _, p := range members {
-		p.restartOnImage(backup[p].beginRestore(historyID))
+	for index, p := range members {
+		image := backup[p].beginRestore(historyID)
+		image.witness.HasDrawnID = index == 0
+		p.restartOnImage(image)
 	}
 	s.waitUntil("a restored history", s.computeConvergenceTimeout(), func() error {
 		if s.newestView.HistoryID != historyID {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
@@ -31,5 +32,29 @@ func TestRestoreWithALaterViewOnAnEmptyNode(t *testing.T) {
 		backup[empty] = diskImage{view: laterView}
 		s.restoreBackup(backup, s.computeRestoredHead(backup, 0))
 		s.waitUntil("every node to join the restore", s.computeConvergenceTimeout(), s.checkRestoredNodes)
+	})
+}
+
+var reusedHistoryMutations = []mutation{
+	{"restore: an ID that no host has drawn commits", sequencerDirectory + "takeover/restore.go",
+		"return c.Peers.GetPeer(id).Report.HasDrawnID", "return true"},
+}
+
+func TestRestoreWithAReusedHistoryIDDoesNotCommit(t *testing.T) {
+	runOnIdleCluster(t, func(s *simulation) {
+		backup := s.takeRollingBackup()
+		members, expectedHead := s.listMembers(), s.computeRestoredHead(backup, 0)
+		s.restoredHistoryID = cluster.MakeRestoredHistoryID(s.newestView.HistoryID, 1)
+		for _, p := range members {
+			p.restartOnImage(backup[p].beginRestore(s.restoredHistoryID))
+		}
+		for range 100 {
+			s.runUntil(s.now + 100*time.Millisecond)
+			s.finishRestore(expectedHead)
+		}
+		if s.newestView.HistoryID == s.restoredHistoryID {
+			s.fail("the restore committed history %s, which no host has drawn", s.restoredHistoryID)
+		}
+		s.restoreBackup(backup, expectedHead)
 	})
 }

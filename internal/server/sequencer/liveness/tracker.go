@@ -72,8 +72,8 @@ type Peer struct {
 	Boot   protocol.BootID
 	Health cluster.Health
 	Report protocol.WitnessReport
-	// RejoinPoint is what a sequencer had applied at its last rejoin.
-	RejoinPoint protocol.CommitPoint
+	// LastRejoin is the query that a rejoining sequencer sent last, and FencedRejoin the one with the highest fence term.
+	LastRejoin, FencedRejoin protocol.QueryGate
 	// LastSeen is the time of the last heartbeat, or that at which tracking began.
 	LastSeen       time.Duration
 	IsDisconnected bool

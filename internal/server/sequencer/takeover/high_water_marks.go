@@ -2,6 +2,7 @@ package takeover
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -86,7 +87,10 @@ func (c *Controller) proposeLoss(description string) {
 // AdmitRejoinQuery records what a rejoining sequencer has applied, and reports whether Raft may respond.
 // In a restore it always may: FilterRejoinResponse keeps two conflicting copies apart.
 func (c *Controller) AdmitRejoinQuery(from cluster.NodeID, query *protocol.QueryGate) bool {
-	c.Peers.GetPeer(from).RejoinPoint = query.Applied
+	peer := c.Peers.GetPeer(from)
+	if peer.LastRejoin = *query; query.FenceTerm >= peer.FencedRejoin.FenceTerm {
+		peer.FencedRejoin = *query
+	}
 	return c.IsRestorePending() || c.mayRespondToRejoin(query)
 }
 
@@ -99,8 +103,15 @@ func (c *Controller) FilterRejoinResponse(response *protocol.GateResponse) *prot
 }
 
 // AdmitRaftMessage is false for a voter with lost commits. An override lets it rejoin without a response.
-func (c *Controller) AdmitRaftMessage(from cluster.NodeID) bool {
-	return !c.isLostPoint(c.Peers.GetPeer(from).RejoinPoint)
+func (c *Controller) AdmitRaftMessage(from cluster.NodeID, message *protocol.RaftMessage) bool {
+	peer := c.Peers.GetPeer(from)
+	isFencedProcess := func(sender protocol.Incarnation) bool {
+		return sender.Node == from && sender.Process == peer.FencedRejoin.Process
+	}
+	if slices.ContainsFunc(message.Incarnations, isFencedProcess) { // LastRejoin may be a delayed query of its predecessor
+		return !c.isLostPoint(peer.FencedRejoin.Applied)
+	}
+	return !c.isLostPoint(peer.LastRejoin.Applied)
 }
 
 // mayRespondToRejoin keeps a voter with lost commits from rejoining, so that no leader overwrites them.

@@ -28,6 +28,11 @@ func (c *Controller) advanceRestore() (waitReason string) {
 	if plan := c.pending.restore; plan == nil || !plan.isAccepted && slices.ContainsFunc(plan.survey.skipped, plan.survey.isUp) {
 		c.pending.restore = &restorePlan{survey: newTailSurvey(c.Environment)}
 	}
+	if !slices.ContainsFunc(c.Peers.ListPeers(), func(id cluster.NodeID) bool { return c.Peers.GetPeer(id).Report.HasDrawnID }) {
+		return "the restore waits for a node of the host that drew its history ID, because an earlier restore may have used that ID; " +
+			"start that host, or stop every node, run `cutlog cluster restore-copies` without --history on a host with a sequencer, " +
+			"and give its ID to the other hosts"
+	}
 	plan := c.pending.restore
 	if waitReason := c.findLastPosition(plan); waitReason != "" {
 		return "the restore " + waitReason
