@@ -49,7 +49,7 @@ func (s *State) CheckArchiveURL(url string) *apierror.Error {
 // PlanRetention returns the retention after a collection of the positions below before. It is the current one if nothing more expires.
 func (s *State) PlanRetention(before uint64) cluster.Retention {
 	current := s.View.Retention
-	planned := cluster.Retention{Generation: current.Generation + 1, Oldest: max(before, current.Oldest)}
+	planned := cluster.Retention{Generation: current.Generation + 1, PurgeGeneration: current.PurgeGeneration, Oldest: max(before, current.Oldest)}
 	for _, position := range s.Tags {
 		if 0 < position && position < planned.Oldest {
 			planned.Tagged = append(planned.Tagged, position)
