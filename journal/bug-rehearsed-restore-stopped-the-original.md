@@ -18,7 +18,7 @@ A first version followed that port once the copy had committed its restore, and 
 **Still open.** Before the restore commits, the copy's gateway gives its clients the original's history ID and the added nodes' addresses. A tag that such a client set appeared in the original.
 Withholding the view would also block `override-gate`. `TestKnownIssueClientOfAnUnrestoredCopyReachesTheOriginal` shows it.
 
-**Limit.** A snapshot whose restore is not [declared](../docs/backup.md#restore-a-copy) does not know that it is a copy. On other ports of the same host, while the original node is down, it looks like a port move.
+**Limit.** A snapshot whose restore is not [declared](../docs/restore-copies.md#restore-a-copy) does not know that it is a copy. On other ports of the same host, while the original node is down, it looks like a port move.
 
 **Cost.** One request for each such peer and boot. If that request gets no response, a handshake waits 2 s, or 10 s before a refusal. With 2 s for both, a heavily overloaded machine refused its own sequencers.
 

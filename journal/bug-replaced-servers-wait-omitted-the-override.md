@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of backups, restores and upgrades.
 
-**Symptom.** After the steps of [Replaced log servers](../docs/backup.md#replaced-log-servers), `status` gave the same instruction again.
+**Symptom.** After the steps of [Replaced log servers](../docs/restore-copies.md#replaced-log-servers), `status` gave the same instruction again.
 
 **Cause.** Sequencers that are copied last have cuts of records that no copy holds. Only `override-gate` ends that wait, and this message, unlike the others of a restore, did not say so.
 

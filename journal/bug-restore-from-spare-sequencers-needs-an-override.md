@@ -11,7 +11,7 @@ That needs no voter to run in place, and one voter's log to hold the membership.
 
 **Rejected.** Excusing every empty copy: a declared restore also makes a copy of a voter's directory that was left empty by mistake, and the wait protects that voter's real copy.
 
-**Limit.** A spare saves the newer view while it waits. If it is restarted before the gate passes, the restore needs `override-gate`, as [the procedure](../docs/backup.md#restore-a-copy) says.
+**Limit.** A spare saves the newer view while it waits. If it is restarted before the gate passes, the restore needs `override-gate`, as [the procedure](../docs/restore-copies.md#restore-a-copy) says.
 Spare log servers [need manual steps](bug-restore-trusted-copies-of-spares.md).
 
 **Cost.** One byte in a gate response.

@@ -9,7 +9,7 @@ If the lost commits were only an election's, the voters waited for each other at
 **Cause.** For the deadlock: the voters that have applied the loss record refuse the returning voter's gate query, and then lack its response.
 For the two histories it is inferred, not shown: `mayRespondToGate` and `isLostPoint` need the applied loss record, which a restart can drop. The returning voter then passes its gate, and its Raft responses count for entries that it lacks.
 
-**Fix.** None in the product, because a change to the gate could not be tested enough. The [procedure](../docs/backup.md#lost-commits) now moves away the directory of each voter that does not report the loss.
+**Fix.** None in the product, because a change to the gate could not be tested enough. The [procedure](../docs/restore-copies.md#lost-commits) now moves away the directory of each voter that does not report the loss.
 
 **Wrong guess.** That the status names the voter to move. It names the first witness, which is often a gateway.
 

@@ -7,7 +7,7 @@ The manual's first way, which continues from that voter's disk, ended in the sam
 
 **Cause.** The override's leader commits `commandBeginTerm`, and the other nodes witness it. The returning voter's disk lacks that commit. A commit point does not say whether its commands published anything.
 
-**Fix.** None in the product: it would need a protocol change. The [procedure](../docs/backup.md#lost-commits) now says to declare a restore after that stop, which keeps every position.
+**Fix.** None in the product: it would need a protocol change. The [procedure](../docs/restore-copies.md#lost-commits) now says to declare a restore after that stop, which keeps every position.
 
 **Cost.** The history gets a new ID, so clients connect again, and checkouts are replaced.
 

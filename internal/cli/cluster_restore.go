@@ -16,7 +16,7 @@ func newRestoreCopiesCommand() *cobra.Command {
 		Use: "restore-copies", Short: "Begin a new history from copies of the nodes' directories", Args: refuseArguments,
 		Long: "Run it on one host while every node is stopped. It prints the new history ID.\n" +
 			"Pass that ID as --history on each other host that has a copy, and then start the cluster.\n" +
-			"It also takes the directory of `cutlog dev`. See docs/backup.md.",
+			"It also takes the directory of `cutlog dev`. See docs/restore-copies.md.",
 	}
 	var dataDirectory string
 	addDataDirectoryFlag(command, &dataDirectory)

@@ -20,7 +20,7 @@ const (
 	supersededRemedy = "if the cluster was bootstrapped again or restored, stop the node and empty that directory; " +
 		"for a copy from the restored backup, run `cutlog cluster restore-copies --history ID` with the others' ID instead"
 	unconfirmedCopyDetail = "its data directory is a copy, and it waits for a sequencer leader to confirm its history"
-	lostHistoryDetail     = `the sequencers have lost commits; see "Lost commits" in docs/backup.md`
+	lostHistoryDetail     = `the sequencers have lost commits; see "Lost commits" in docs/restore-copies.md`
 )
 
 // probePaths describe the process, and hold nothing of a history.

@@ -13,7 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-// These tests run the procedures of "Lost commits" in docs/backup.md.
+// These tests run the procedures of "Lost commits" in docs/restore-copies.md.
 
 // recordWitnessedPoint makes the node id report the commit point that machine has applied.
 func (h *harness) recordWitnessedPoint(id cluster.NodeID, machine *Machine) {

@@ -54,7 +54,7 @@ func (c *Controller) findMissingCommits() string {
 }
 
 func describeLoss(missingCommits string) string {
-	return "the sequencers have lost commits: " + missingCommits + `; see "Lost commits" in docs/backup.md`
+	return "the sequencers have lost commits: " + missingCommits + `; see "Lost commits" in docs/restore-copies.md`
 }
 
 // CheckHighWaterMark responds to the report in the heartbeat that the node id has just sent.
