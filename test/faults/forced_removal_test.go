@@ -1,10 +1,7 @@
 package faults
 
 import (
-	"bytes"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -13,26 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
-
-// overwriteStoredText changes the first byte of text in the log files of a running node, once one of them has it.
-func overwriteStoredText(t *testing.T, node *testcluster.Node, text string) {
-	testcluster.WaitUntil(t, func() error {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.log"))
-		require.NoError(t, err)
-		for _, path := range paths {
-			data, err := os.ReadFile(path)
-			require.NoError(t, err)
-			if offset := bytes.Index(data, []byte(text)); offset >= 0 {
-				file, err := os.OpenFile(path, os.O_WRONLY, 0)
-				require.NoError(t, err)
-				_, err = file.WriteAt([]byte{^text[0]}, int64(offset))
-				require.NoError(t, err)
-				return file.Close()
-			}
-		}
-		return fmt.Errorf("the log files of %s lack %q", node.Name, text)
-	})
-}
 
 func TestForcedRemovalReadsTheRemainingCopies(t *testing.T) {
 	t.Parallel()
@@ -59,7 +36,7 @@ func TestForcedRemovalReadsTheRemainingCopies(t *testing.T) {
 	}
 	leaving.Kill()
 	for _, node := range remaining {
-		overwriteStoredText(t, node, path)
+		node.DamageRecord(path)
 	}
 	result := killAndForceRemoval()
 	require.Equal(t, 1, result.ExitCode, result.Stdout)

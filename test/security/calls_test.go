@@ -58,7 +58,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.PutImportTag, auth.Writer), newCallRule(protocol.AcceptRebuild, auth.Admin),
 		newCallRule(protocol.AddNodes, auth.Admin), newCallRule(protocol.RemoveNode, auth.Admin),
 		newCallRule(protocol.RevokeToken, auth.Admin), newCallRule(protocol.MarkNodesStopped, auth.Admin),
-		newCallRule(protocol.FinishRestore, auth.Admin),
+		newCallRule(protocol.FinishRestore, auth.Admin), newCallRule(protocol.AcceptDataLoss, auth.Admin),
 		newCallRule(protocol.OverrideGate, auth.Admin), newCallRule(protocol.GetCommittedView, auth.Node),
 		newCallRule(protocol.ReportFailure, auth.Node), newCallRule(protocol.UpdateUndecodableFilesCall, auth.Node),
 	},

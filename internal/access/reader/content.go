@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"runtime"
 	"slices"
 	"unicode/utf8"
@@ -197,7 +196,7 @@ func (r *Reader) readFromEachMember(ctx context.Context, entry change.Entry, cau
 		}()
 	}
 	for range members {
-		if next := <-results; next.err == nil || errors.Is(next.err, apierror.UndecodableContent) {
+		if next := <-results; next.err == nil || apierror.IsUnreadable(next.err) {
 			return next.decoded, next.err
 		}
 	}
@@ -205,7 +204,7 @@ func (r *Reader) readFromEachMember(ctx context.Context, entry change.Entry, cau
 		entry.Path, entry.Version, apierror.From(cause).Message)
 }
 
-// readFromMember fails as UndecodableContent if the member confirms that the bytes in the logs do not decode either.
+// readFromMember fails as UndecodableContent or ContentLost if the member confirms that no copy decodes.
 func (r *Reader) readFromMember(ctx context.Context, member cluster.NodeID, entry change.Entry) (content.Base, error) {
 	at, queries := protocol.PositionSelector{Position: entry.Version}, []protocol.FileQuery{{Path: entry.Path, Version: entry.Version}}
 	_, stored, err := indexquery.NewNodeClient(r.dialer, member).ReadFiles(ctx, at, queries, true)
@@ -215,7 +214,7 @@ func (r *Reader) readFromMember(ctx context.Context, member cluster.NodeID, entr
 	decoded, err := decodeFile(&protocol.StoredFile{Entry: entry, Parts: stored[0].Parts}, content.Base{})
 	if err != nil {
 		request := &protocol.VerifyContent{Path: entry.Path, Version: entry.Version}
-		if _, err := transport.CallNode(ctx, r.dialer, member, protocol.VerifyContentCall, request); errors.Is(err, apierror.UndecodableContent) {
+		if _, err := transport.CallNode(ctx, r.dialer, member, protocol.VerifyContentCall, request); apierror.IsUnreadable(err) {
 			return content.Base{}, err
 		}
 	}

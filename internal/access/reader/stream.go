@@ -2,7 +2,6 @@ package reader
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -111,7 +110,7 @@ func (r *Reader) yieldBatch(ctx context.Context, b *batch, yield func(File, erro
 }
 
 func (r *Reader) isSkipped(err error) bool {
-	return r.skipUndecodable != nil && errors.Is(err, apierror.UndecodableContent)
+	return r.skipUndecodable != nil && apierror.IsUnreadable(err)
 }
 
 // yieldDecodableFiles loads the files of a failed batch one at a time.

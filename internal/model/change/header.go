@@ -60,6 +60,9 @@ const (
 	EncodingBaseDelta
 )
 
+// EncodingLost is the tombstone, in the archive and its copies, of content whose loss an operator has accepted. No record has it.
+const EncodingLost Encoding = 16
+
 // Operation is one file operation, without its content.
 type Operation struct {
 	Kind Kind

@@ -127,6 +127,8 @@ func decodeWholeFile(buffer []byte, encoding change.Encoding, stored []byte, max
 		return decodeZstd(buffer, stored, maxSize)
 	case change.EncodingS2:
 		return decodeS2(buffer, stored, maxSize)
+	case change.EncodingLost:
+		return nil, ErrLost
 	default:
 		return nil, fmt.Errorf("encoding %d is not that of a whole file", encoding)
 	}

@@ -1,9 +1,14 @@
 package content
 
 import (
+	"errors"
+
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
+
+// ErrLost is the result of decoding a chain that starts with a tombstone.
+var ErrLost = errors.New("was lost on every log server, or is a delta on a version that was")
 
 // Part is the stored form of one version: a whole file, or a delta from the version before it in a chain.
 type Part struct {

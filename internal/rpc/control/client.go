@@ -117,6 +117,12 @@ func (c *Client) OverrideGate(ctx context.Context, sequencer cluster.NodeID) err
 	return err
 }
 
+// AcceptDataLoss lets checkpoints give up the published records that the servers of a shard lack now.
+func (c *Client) AcceptDataLoss(ctx context.Context, shardNumber string) error {
+	_, err := c.changeView(ctx, protocol.AcceptDataLoss, protocol.ControlRequest{Name: shardNumber})
+	return err
+}
+
 // AcceptRebuild replaces the hash of the view's anchor with historyHash, in hex.
 func (c *Client) AcceptRebuild(ctx context.Context, historyHash string) error {
 	_, err := c.changeView(ctx, protocol.AcceptRebuild, protocol.ControlRequest{Name: historyHash})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"iter"
 	"slices"
@@ -209,7 +208,7 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 		}
 		// The content is loaded first, so that a failure falls between two members.
 		item, err := c.openContent(file.Entry)
-		if skipsUndecodable && errors.Is(err, apierror.UndecodableContent) {
+		if skipsUndecodable && apierror.IsUnreadable(err) {
 			return nil
 		} else if err != nil {
 			return err
@@ -225,7 +224,7 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 		err = apierror.New(apierror.NotFound, "there is no directory %q at position %s", prefix, c.writer.Header().Get("Cutlog-Position"))
 	case err == nil:
 		err = cmp.Or(archive.Close(), output.flush(), output.body.flushToClient())
-	case errors.Is(err, apierror.UndecodableContent) && output.hasStarted():
+	case apierror.IsUnreadable(err) && output.hasStarted():
 		// The client would retry a connection that is only aborted.
 		writeError := cmp.Or(archive.WriteFailure(apierror.EncodeBody(err)), output.flush(), output.body.flushToClient())
 		if writeError == nil && !c.request.ProtoAtLeast(1, 1) {

@@ -75,7 +75,7 @@ func (f *fixture) waitUntilHeld(node *testcluster.Node) {
 				if err != nil {
 					return err
 				}
-				if response.Items[0].Status == protocol.ContentUnknown {
+				if status := response.Items[0].Status; status == protocol.ContentUnknown || status == protocol.ContentMissing {
 					return fmt.Errorf("%s lacks file %d", node.Name, index)
 				}
 				require.True(f.t, bytes.Equal(expected, response.Items[0].Data), "%s served wrong bytes of file %d", node.Name, index)

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
 )
 
@@ -63,7 +64,7 @@ func (r *syncRun) mergeVersions(
 		file, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, basePath)
 		base.Content = file.Content
 	}
-	if errors.Is(err, client.ErrUndecodableContent) || err == nil && local.content == nil {
+	if apierror.IsUnreadable(err) || err == nil && local.content == nil {
 		u.conflict = ConflictUnmergeable
 		return merged, nil
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -172,7 +173,7 @@ func (r *syncRun) inferRecords(ctx context.Context, updates []update) error {
 
 func (r *syncRun) preservePartialFile(ctx context.Context, target *client.Entry, found []byte) error {
 	stored, err := r.store.NewSnapshot(target.Version).ReadFile(ctx, target.Path)
-	if errors.Is(err, client.ErrUndecodableContent) {
+	if apierror.IsUnreadable(err) {
 		return nil
 	} else if err != nil || found == nil || !isPartialWrite(found, stored.Content) {
 		return err

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"iter"
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
@@ -110,7 +110,7 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	return inputs[0], reason, nil
 }
 
-func isUndecodable(err error) bool { return errors.Is(err, client.ErrUndecodableContent) }
+func isUndecodable(err error) bool { return apierror.IsUnreadable(err) }
 
 // loadContents yields versions with their contents, in order, and reads ahead within a bounded amount of memory.
 // It continues after an error for which isUndecodable is true.

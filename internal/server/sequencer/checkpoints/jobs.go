@@ -28,11 +28,13 @@ type job struct {
 	deadline, timeout time.Duration
 	// retry.retryAt is the time of the next copy.
 	retry retryState
+	// lackingMembers have failed on a record that no log server has.
+	lackingMembers []cluster.NodeID
 }
 
-func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID) {
+func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluster.AcceptedLosses) {
 	a.Sender.Send(protocol.AddressOf(node), &protocol.ArchiveJob{
-		JobID: id, Previous: a.marked.Checkpoint, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention,
+		JobID: id, Previous: a.marked.Checkpoint, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention, AcceptedLosses: losses,
 	})
 }
 
@@ -40,7 +42,7 @@ func (a *Archiver) queryHeads() {
 	if current := a.attempt; a.Now >= current.nextHeadQuery {
 		current.nextHeadQuery = a.Now + jobRepeatInterval
 		for _, resolver := range a.State.View.ListResolvers() {
-			a.sendJob(resolver, protocol.JobID{Attempt: current.planned.Number, Kind: protocol.HeadJob})
+			a.sendJob(resolver, protocol.JobID{Attempt: current.planned.Number, Kind: protocol.HeadJob}, nil)
 		}
 	}
 }
@@ -93,7 +95,7 @@ func (a *Archiver) sendJobs() {
 		}
 		if due.retry.retryAt = a.Now + jobRepeatInterval; due.node != 0 {
 			due.unansweredCount++
-			a.sendJob(due.node, due.JobID)
+			a.sendJob(due.node, due.JobID, a.selectAcceptedLosses(due))
 		}
 	}
 }
@@ -159,7 +161,8 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 	case current.jobs[index].node != from:
 	case result.Failure != "":
 		failed := current.jobs[index]
-		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s", a.describeJob(failed), result.Failure))
+		remedy := a.recordMissingRecord(failed, from, result)
+		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s%s", a.describeJob(failed), result.Failure, remedy))
 		a.unassignJob(failed)
 	default:
 		current.jobs[index].unansweredCount = 0

@@ -41,6 +41,7 @@ func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.Contro
 	case request.RefusesLoss && node.Role == cluster.LogServer && p.recoverer.MayHoldLastCopy(node.ID):
 		return newLastCopyRefusal(node.Name, "an open segment cannot be recovered without it")
 	case request.Force && node.Role == cluster.LogServer:
+		shard, _ := view.FindShardOf(node.ID)
 		if !view.IsDraining(node.ID) {
 			_, err = p.replaceShardMember(view, node.ID)
 		}
@@ -52,7 +53,9 @@ func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.Contro
 				return err
 			}
 		}
-		markRemoved(view, node.ID)
+		if markRemoved(view, node.ID); !request.RefusesLoss {
+			p.recordAcceptedLoss(view, shard.ID)
+		}
 	case !view.IsDraining(node.ID):
 		_, err = p.planDrain(view, node)
 	}
