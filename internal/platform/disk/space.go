@@ -25,10 +25,10 @@ func MeasureSpace(fs vfs.FS, directory string) Space {
 	return Space{usage.AvailBytes, usage.TotalBytes}
 }
 
-// GetTrimBytes returns how much archived data to delete, so that half of the disk is free.
+// GetTrimBytes returns how much archived data to delete, so that half of a space from MeasureBudget is free.
 func (s Space) GetTrimBytes() uint64 { return s.TotalBytes/2 - min(s.FreeBytes, s.TotalBytes/2) }
 
-// ShouldTrim reports whether less than half of the disk is free.
+// ShouldTrim reports whether less than half of it is free.
 func (s Space) ShouldTrim() bool { return s.GetTrimBytes() > 0 }
 
 // GetReserveBytes returns the space that is kept to restart, to finish a checkpoint and to trim.

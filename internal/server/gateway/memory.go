@@ -46,9 +46,9 @@ type memory struct {
 	tagLists, statusPage *budget
 }
 
-func newMemory(directory string) *memory {
+func newMemory(directory string, diskBytes int64) *memory {
 	return &memory{
-		spool:   spool.NewStore(spool.Options{Directory: directory, MemoryBytes: 256 << 20, DiskBytes: 16 << 30, Timeout: memoryTimeout}),
+		spool:   spool.NewStore(spool.Options{Directory: directory, MemoryBytes: 256 << 20, DiskBytes: diskBytes, Timeout: memoryTimeout}),
 		saves:   tieredBudget{newBudget(128 << 20), newBudget(512 << 20)},
 		loads:   tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
 		rebases: tieredBudget{newBudget(32 << 20), newBudget(128 << 20)},

@@ -22,7 +22,8 @@ const resolverDirectory = "resolver"
 const RetainedHistoryDirectory = "resolver.retained"
 
 // derivedStores may hold positions that a restored history lacks. They are recomputed from the logs and the cuts.
-var derivedStores = []string{resolverDirectory, "slots"}
+// A log server's floors may be those of a checkpoint that it lacks.
+var derivedStores = []string{resolverDirectory, "slots", "floors"}
 
 // StoppedDirectory is the data directory of a node that does not run.
 type StoppedDirectory struct {

@@ -34,6 +34,6 @@ func (s *service) startArchiveTask(run func(context.Context, archive.Store) erro
 }
 
 func (s *service) measureSpace() {
-	isShort := disk.MeasureSpace(s.environment.FS, s.environment.DataDirectory).ShouldTrim()
+	isShort := disk.MeasureBudget(s.environment.FS, s.environment.DataDirectory).ShouldTrim()
 	s.stepMachine(func(time.Duration) { s.machine.SetShortOfSpace(isShort) })
 }

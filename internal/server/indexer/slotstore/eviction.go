@@ -1,6 +1,10 @@
 package slotstore
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+)
 
 // maxOldContentBytes bounds, on a large disk, the content that only old positions need.
 const maxOldContentBytes = 64 << 30
@@ -24,8 +28,10 @@ func (s *Store) limitInterval(intervalBytes uint64) uint64 {
 	if s.getCoveredPosition() == 0 {
 		return intervalBytes
 	}
-	return min(intervalBytes, s.files.measureSpace().TotalBytes/(16*targetPartitionCount))
+	return min(intervalBytes, s.measureBudget().TotalBytes/(16*targetPartitionCount))
 }
+
+func (s *Store) measureBudget() disk.Space { return disk.MeasureBudget(s.files.fs, s.files.path) }
 
 // getCoveredPosition returns the position of the last checkpoint, or 0.
 func (s *Store) getCoveredPosition() uint64 {

@@ -82,7 +82,7 @@ func (s *Store) repeatWork(ctx context.Context, signal <-chan struct{}, work fun
 
 func (s *Store) runFlushes(ctx context.Context) {
 	s.repeatWork(ctx, s.flushSignal, func(pacer *pacer) (err error) {
-		s.evictCoveredTables(s.files.measureSpace().GetTrimBytes())
+		s.evictCoveredTables(s.measureBudget().GetTrimBytes())
 		s.evictContent()
 		for start := time.Now(); err == nil && time.Since(start) < pollInterval; {
 			selected := s.selectFlushes()

@@ -20,7 +20,7 @@ func (s *Store) applyFloors(ctx context.Context) (err error) {
 		err = s.writeFloors(&floorsFile{*offered, s.GetPurgedGeneration()})
 	}
 	if floors := s.GetFloors(); floors.Checkpoint != 0 {
-		if err = errors.Join(err, s.trimFiles(ctx, func() bool { return s.measureSpace().ShouldTrim() })); err != nil {
+		if err = errors.Join(err, s.trimFiles(ctx, s.isShortOfSpace)); err != nil {
 			return err
 		}
 		if floors.CollectedGeneration > s.GetPurgedGeneration() {
@@ -28,6 +28,10 @@ func (s *Store) applyFloors(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+func (s *Store) isShortOfSpace() bool {
+	return disk.MeasureBudget(s.options.FS, s.options.Directory).ShouldTrim()
 }
 
 // trimFiles deletes the finished files that the floors cover, oldest first, while shouldContinue is true.
