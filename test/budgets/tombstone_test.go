@@ -34,7 +34,7 @@ type lossFixture struct {
 
 func startLossFixture(t *testing.T) *lossFixture {
 	t.Parallel()
-	c := testcluster.Start(t, "--resolvers", "2", "--log-servers", "3", "--spare-log-servers", "1", "--replace-after", "1h")
+	c := testcluster.StartWithoutArchive(t, "--resolvers", "2", "--log-servers", "3", "--spare-log-servers", "1", "--replace-after", "1h")
 	agent, err := c.Dial().OpenAgent(testcluster.NewContext(t), "agent")
 	require.NoError(t, err)
 	return &lossFixture{c, t, agent, "file://" + t.TempDir()}

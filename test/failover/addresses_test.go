@@ -60,7 +60,7 @@ func TestSavesContinueWhileForeignNodesHaveTheAddressesOfMembers(t *testing.T) {
 	for name, clusterIDSuffix := range map[string]string{"another history": "", "another cluster": "-2"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, "--sequencers", "1")
+			c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 			restoreForeignFile := editClusterFile(t, c, func(file *clusterfile.File) { file.ClusterID += clusterIDSuffix })
 			restoreOwnFile := editClusterFile(t, c, func(*clusterfile.File) {})
 			disks := recreateCluster(c)
@@ -95,7 +95,7 @@ func TestSavesContinueWhileForeignNodesHaveTheAddressesOfMembers(t *testing.T) {
 
 func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	t.Parallel()
-	ctx, c := testcluster.NewContext(t), testcluster.Start(t)
+	ctx, c := testcluster.NewContext(t), testcluster.StartWithoutArchive(t)
 	store := c.Dial()
 	failovertest.CreateFile(t, failovertest.OpenAgent(t, store, "a"), "before", "before")
 	disks := recreateCluster(c)

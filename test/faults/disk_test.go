@@ -26,10 +26,10 @@ type prepareDiskLoss func(*testBed, *testcluster.Node) (loseDisk func())
 func runWithDiskLosses(t *testing.T, test func(*testBed, prepareDiskLoss)) {
 	t.Parallel()
 	t.Run("empty disk", func(t *testing.T) {
-		test(startTestBed(t), func(_ *testBed, node *testcluster.Node) func() { return node.Wipe })
+		test(startTestBed(t, "--archive", "none"), func(_ *testBed, node *testcluster.Node) func() { return node.Wipe })
 	})
 	t.Run("old disk", func(t *testing.T) {
-		test(startTestBed(t), func(bed *testBed, node *testcluster.Node) func() {
+		test(startTestBed(t, "--archive", "none"), func(bed *testBed, node *testcluster.Node) func() {
 			node.Kill()
 			oldDisk := node.CopyDisk()
 			node.Start()
@@ -150,7 +150,7 @@ func TestIndexerIsRebuiltBesidePeer(t *testing.T) {
 }
 
 func TestIndexersAreRebuiltFromLogsAlone(t *testing.T) {
-	bed := startTestBed(t)
+	bed := startTestBed(t, "--archive", "none")
 	bed.startLoad().finish()
 	load := bed.startLoad()
 	bed.applyToRoles((*testcluster.Node).Kill, cluster.Indexer, cluster.Aggregator)
@@ -186,7 +186,7 @@ func TestFlippedBitsAreRepaired(t *testing.T) {
 	t.Parallel()
 	for _, role := range []cluster.Role{cluster.LogServer, cluster.Sequencer, cluster.Indexer} {
 		t.Run(string(role), func(t *testing.T) {
-			bed := startTestBed(t)
+			bed := startTestBed(t, "--archive", "none")
 			load, nodes := bed.startLoad(), bed.ListNodes(role)
 			load.waitForOffers()
 			oldPosition := bed.getHeadPosition()

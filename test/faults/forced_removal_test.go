@@ -14,7 +14,7 @@ import (
 func TestForcedRemovalReadsTheRemainingCopies(t *testing.T) {
 	t.Parallel()
 	const path = "damaged-path"
-	c := testcluster.Start(t, "--spare-log-servers", "1")
+	c := testcluster.StartWithoutArchive(t, "--spare-log-servers", "1")
 	leaving, remaining := c.GetNode("logserver-3"), c.ListNodes(cluster.LogServer)[:2]
 	killAndForceRemoval := func() (result testcluster.Result) {
 		leaving.Kill()

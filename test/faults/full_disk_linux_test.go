@@ -69,7 +69,7 @@ func TestEveryRoleStartsOnAFullDisk(t *testing.T) {
 	if !enterMountNamespace(t) {
 		return
 	}
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	logServers := c.ListNodes(cluster.LogServer)
 	require.NoError(t, createFile(t, c.Dial(), "indexed"))
 	for _, member := range logServers {

@@ -30,7 +30,7 @@ func addKnownVoter(t *testing.T, c *testcluster.Cluster, name string) *testclust
 
 func TestSoleVoterGetsASecond(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--sequencers", "1")
+	c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 	added := addKnownVoter(t, c, "sequencer-2")
 	failovertest.WaitForResponse(t, http.MethodGet, "http://"+added.Address+"/readyz", "", http.StatusOK, "")
 	failovertest.OpenHTTPAgent(t, c.Servers[0], "a").SaveAndRead(c.Servers[0])
@@ -38,7 +38,7 @@ func TestSoleVoterGetsASecond(t *testing.T) {
 
 func TestVoterIsAddedWhileAnotherIsDead(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	c.GetNode("sequencer-1").Kill()
 	for _, added := range []*testcluster.Node{addKnownVoter(t, c, "sequencer-4"), c.AddNode("gateway-2", cluster.Gateway)} {
 		failovertest.WaitForResponse(t, http.MethodGet, "http://"+added.Address+"/readyz", "", http.StatusOK, "")

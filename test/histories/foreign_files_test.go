@@ -58,7 +58,7 @@ func TestDirectoryWithFilesOfTwoHistoriesIsRefused(t *testing.T) {
 	} {
 		t.Run(test.node, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t)
+			c := testcluster.StartWithoutArchive(t)
 			saveOldHistory(t, c)
 			c.Stop()
 			mixed := c.GetNode(test.node)
@@ -97,7 +97,7 @@ func TestDirectoryWithFilesOfTwoHistoriesIsRefused(t *testing.T) {
 
 func TestReadinessWithTLSNamesAnOldHistory(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--tls")
+	c := testcluster.StartWithoutArchive(t, "--tls")
 	dialer, stale := c.Connect(c.Token), c.GetNode("logserver-1")
 	saveOldHistory(t, c)
 	c.Stop()
@@ -118,7 +118,7 @@ func TestReadinessWithTLSNamesAnOldHistory(t *testing.T) {
 
 func TestStatusOfAGatewayWithoutAHistoryHasNoPositions(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	saveOldHistory(t, c)
 	stale := c.GetNode("indexer-2")
 	failovertest.WaitForResponse(t, http.MethodGet, "http://"+stale.Address+"/readyz", "", http.StatusOK, `"position":3`)

@@ -56,7 +56,7 @@ func TestNewHistoryGetsNoDataFromStaleNodes(t *testing.T) {
 		for _, state := range []string{"running", "restarted"} {
 			t.Run(fmt.Sprint(state, names), func(t *testing.T) {
 				t.Parallel()
-				c := testcluster.Start(t, "--resolvers", "2", "--gateways", "2", "--spare-sequencers", "1")
+				c := testcluster.StartWithoutArchive(t, "--resolvers", "2", "--gateways", "2", "--spare-sequencers", "1")
 				saveOldHistory(t, c)
 				staleNodes := failovertest.GetNodes(c, names...)
 				sequencers, others := failovertest.BootstrapAgain(c, staleNodes)
@@ -89,7 +89,7 @@ func TestNewHistoryGetsNoDataFromStaleNodes(t *testing.T) {
 
 func TestRestartedStaleNodesServeNoClient(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	saveOldHistory(t, c)
 	staleNodes := slices.DeleteFunc(slices.Clone(c.Nodes), func(node *testcluster.Node) bool { return node.Role == cluster.Sequencer })
 	c.Stop()
@@ -158,7 +158,7 @@ func TestVoterOfAReleaseWithoutHistoryIDsFormsNoClusterAndIsNamed(t *testing.T) 
 
 func TestStaleNodeWithADamagedStateFileJoinsNoOtherHistory(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	saveOldHistory(t, c)
 	staleNodes := failovertest.GetNodes(c, "indexer-1", "logserver-1")
 	c.Stop()

@@ -12,7 +12,7 @@ import (
 
 func TestEmptiedSequencerRejoinsAfterItsPeersWereReplaced(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	failovertest.ReplaceNodes(c, c.ListNodes(cluster.Sequencer)[1:]...)
 	failovertest.RestartEmpty(c, "sequencer-1")
 	c.GetNode("new-sequencer-2").Kill()
@@ -21,7 +21,7 @@ func TestEmptiedSequencerRejoinsAfterItsPeersWereReplaced(t *testing.T) {
 
 func TestEmptiedNodesRejoinAfterAllSequencersWereReplaced(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--aggregators", "2")
+	c := testcluster.StartWithoutArchive(t, "--aggregators", "2")
 	agent, rolledBack := failovertest.OpenHTTPAgent(t, c.Servers[0], "a"), c.GetNode("indexer-2")
 	agent.SaveAndRead(c.Servers[0])
 	rolledBack.Stop()
@@ -38,7 +38,7 @@ func TestEmptiedNodesRejoinAfterAllSequencersWereReplaced(t *testing.T) {
 
 func TestEmptiedNodeRejoinsAfterEveryNodeOfClusterFileIsGone(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--aggregators", "0", "--indexers", "1")
+	c := testcluster.StartWithoutArchive(t, "--aggregators", "0", "--indexers", "1")
 	failovertest.ReplaceNodes(c, slices.Concat(c.ListNodes(cluster.Sequencer), c.ListNodes(cluster.Indexer),
 		c.ListNodes(cluster.LogServer))...)
 	c.AddNode("gateway-2", cluster.Gateway).Kill()
@@ -51,7 +51,7 @@ func TestEmptiedNodeRejoinsAfterEveryNodeOfClusterFileIsGone(t *testing.T) {
 
 func TestNodeIsNotReadyBeforeItHasJoined(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--aggregators", "2")
+	c := testcluster.StartWithoutArchive(t, "--aggregators", "2")
 	c.KillAll()
 	for _, name := range []string{"gateway-1", "logserver-1", "aggregator-1", "indexer-1", "sequencer-1"} {
 		node := c.GetNode(name)

@@ -29,7 +29,7 @@ func restartWithEmptyDisk(node *testcluster.Node) {
 
 func TestSaveThatLeavingServerAcknowledgedSurvivesDiskLoss(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--gateways", "1", "--spare-log-servers", "1")
+	c := testcluster.StartWithoutArchive(t, "--gateways", "1", "--spare-log-servers", "1")
 	network, server, gateway := c.InterposeNetwork(), c.Servers[0], c.GetNode("gateway-1")
 	wiped, lagging, leaving := c.GetNode("logserver-1"), c.GetNode("logserver-2"), c.GetNode("logserver-3")
 	// A server whose heartbeat is late at the open never acknowledges the segment. The status lists that as a problem.
@@ -67,7 +67,7 @@ func TestSaveThatLeavingServerAcknowledgedSurvivesDiskLoss(t *testing.T) {
 
 func TestOnlyCopySurvivesRemovalThatOldHealthAdmits(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--spare-log-servers", "1")
+	c := testcluster.StartWithoutArchive(t, "--spare-log-servers", "1")
 	network, logServers, leaving := c.InterposeNetwork(), c.ListNodes(cluster.LogServer), c.GetNode("logserver-3")
 	require.Zero(t, c.Invoke(testcluster.Invocation{Arguments: []string{"put", "a/1"}, Stdin: "a/1"}).ExitCode)
 	c.WaitUntilHealthy()
@@ -98,7 +98,7 @@ func TestOnlyCopySurvivesRemovalThatOldHealthAdmits(t *testing.T) {
 
 func TestNoProblemsAfterRestartMeansAnotherFailureIsTolerated(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	server := c.Servers[0]
 	failovertest.OpenHTTPAgent(t, server, "idle").SaveAndRead(server)
 	c.GetNode("logserver-1").Stop()
@@ -110,7 +110,7 @@ func TestNoProblemsAfterRestartMeansAnotherFailureIsTolerated(t *testing.T) {
 
 func TestRemoveCommandReportsWhatItWaitsFor(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--spare-log-servers", "1")
+	c := testcluster.StartWithoutArchive(t, "--spare-log-servers", "1")
 	network := c.InterposeNetwork()
 	failovertest.OpenHTTPAgent(t, c.Servers[0], "a").SaveAndRead(c.Servers[0])
 	network.Partition([]*testcluster.Node{c.GetNode("logserver-4")}, c.ListNodes(cluster.LogServer))
@@ -133,7 +133,7 @@ func TestRemoveCommandReportsWhatItWaitsFor(t *testing.T) {
 
 func TestStatusExitCodeFollowsProblems(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	var result testcluster.Result
 	testcluster.WaitUntil(t, func() error {
 		if result = c.Invoke(testcluster.Invocation{Arguments: []string{"status", "--json"}}); result.ExitCode != 0 {

@@ -30,7 +30,7 @@ func damageStoredRecord(t *testing.T, server *testcluster.Node, marker string) {
 
 func TestRestoreWaitsForAnIntactCopyOfADamagedRecord(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first", "second", "third")
 	c.Stop()
 	copies, logServers := copyDisks(c.Nodes), c.ListNodes(cluster.LogServer)
@@ -54,7 +54,7 @@ func TestRestoreWaitsForAnIntactCopyOfADamagedRecord(t *testing.T) {
 
 func TestRestoreDropsThePositionsAfterLostContentOnlyAfterTheCommand(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first", "lost")
 	createFiles(t, c, "b", "later")
 	for _, server := range c.ListNodes(cluster.LogServer) {

@@ -11,7 +11,7 @@ import (
 func TestRestoreWaitsForLogServersThatStartedEmptyAndWereKilled(t *testing.T) {
 	t.Parallel()
 	const emptyShardProblem = "shard 1 lacks record 1 of segment"
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies, logServers := copyDisks(c.Nodes), c.ListNodes(cluster.LogServer)

@@ -17,7 +17,7 @@ import (
 
 func TestRestoreOfAStoppedClusterPublishesItsDurableSaves(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	agent := failovertest.OpenHTTPAgent(t, c.Servers[0], "a")
 	agent.SaveAndRead(c.Servers[0])
 	for _, node := range c.Nodes { // no node remains that requests cuts
@@ -35,7 +35,7 @@ func TestRestoreOfAStoppedClusterPublishesItsDurableSaves(t *testing.T) {
 
 func TestDiskFromBetweenTwoRestoresIsRefused(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies := copyDisks(c.Nodes)
@@ -69,7 +69,7 @@ func TestDiskFromBetweenTwoRestoresIsRefused(t *testing.T) {
 
 func TestVoterWithDiscardedCommitsDoesNotBlockAFullStart(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies := copyDisks(c.Nodes)
@@ -107,7 +107,7 @@ func requireRejoinedVoter(t *testing.T, c *testcluster.Cluster, name string) {
 
 func TestVoterWithDiscardedCommitsRejoinsARunningCluster(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies := copyDisks(c.Nodes)
@@ -137,7 +137,7 @@ func TestVoterWithDiscardedCommitsRejoinsARunningCluster(t *testing.T) {
 
 func TestMoveOfTheSoleVotersHostKeepsTheHistoryID(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--sequencers", "1")
+	c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 	createFiles(t, c, "a", "first")
 	historyID := c.Dial().GetHistoryID()
 	remaining := failovertest.GetNodes(c, "logserver-2", "logserver-3")
@@ -156,7 +156,7 @@ func TestMoveOfTheSoleVotersHostKeepsTheHistoryID(t *testing.T) {
 
 func TestVoterOfAnAbandonedRestoreCostsNoPosition(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	originals := copyDisks(c.Nodes)

@@ -29,7 +29,7 @@ func TestRestoreDiscardsARemovalThatLaterCopiesHaveSaved(t *testing.T) {
 	for _, removedName := range []string{"logserver-4", "gateway-2"} {
 		t.Run(removedName, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, "--log-servers=3", "--spare-log-servers=1", "--gateways=2")
+			c := testcluster.StartWithoutArchive(t, "--log-servers=3", "--spare-log-servers=1", "--gateways=2")
 			c.Stop()
 			members, copies := slices.Clone(c.Nodes), copyDisks(c.Nodes)
 			c.Resume()
@@ -61,7 +61,7 @@ func TestRestoreDiscardsARemovalThatLaterCopiesHaveSaved(t *testing.T) {
 // A restore of release ce48c43 left the directory of a removed node in the earlier history. Its name sorts before the members'.
 func TestRemovedNodeOfAnEarlierHistoryBlocksNoStartAndNoRestore(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	c.WaitUntilHealthy()
 	c.Stop()
 	earlierDisks := copyDisks(c.Nodes)

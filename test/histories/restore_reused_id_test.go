@@ -11,7 +11,7 @@ import (
 
 func TestRestoreWithAnEarlierRestoresIDWaitsForANewOne(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies := copyDisks(c.Nodes)

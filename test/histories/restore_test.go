@@ -89,7 +89,7 @@ func waitUntilEveryNodeRefuses(t *testing.T, c *testcluster.Cluster) {
 
 func TestRestoredCopyBeginsANewHistory(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Run("tag", "kept")
 	c.Stop()
@@ -126,7 +126,7 @@ func TestCopiesOfDifferentMomentsRestoreACommonPrefix(t *testing.T) {
 	for _, earlierRole := range []cluster.Role{cluster.LogServer, cluster.Sequencer} {
 		t.Run(string(earlierRole), func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t)
+			c := testcluster.StartWithoutArchive(t)
 			agent := failovertest.OpenAgent(t, c.Dial(), "a")
 			failovertest.CreateFile(t, agent, "first", "first")
 			for _, node := range c.ListNodes(earlierRole) {
@@ -157,7 +157,7 @@ func TestCopiesOfDifferentMomentsRestoreACommonPrefix(t *testing.T) {
 
 func TestNodesThatMissedARestoreAreRefusedUntilTheyGetItsID(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	c.Stop()
 	copies := copyDisks(c.Nodes)
@@ -196,7 +196,7 @@ func waitUntilRefused(t *testing.T, node *testcluster.Node) {
 
 func TestRestoreKeepsTokensAndLaterRevocations(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--tls")
+	c := testcluster.StartWithoutArchive(t, "--tls")
 	createToken := func() string { return strings.TrimSpace(c.Run("token", "create", "--role", "reader")) }
 	valid, revoked := createToken(), createToken()
 	c.Stop()
@@ -221,7 +221,7 @@ func TestRestoreKeepsTokensAndLaterRevocations(t *testing.T) {
 
 func TestUndeclaredSnapshotRestoreKeepsTheHistoryID(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	c.Stop()
 	copies, linkDirectory := copyDisks(c.Nodes), t.TempDir()
 	for _, node := range c.Nodes { // a hard link keeps the file's identity, as a snapshot of the volume does
@@ -242,7 +242,7 @@ func TestUndeclaredSnapshotRestoreKeepsTheHistoryID(t *testing.T) {
 
 func TestMovedDirectoriesKeepTheHistory(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	createFiles(t, c, "a", "first")
 	historyID := c.Dial().GetHistoryID()
 	c.WaitUntilHealthy()
@@ -261,7 +261,7 @@ func TestMovedDirectoriesKeepTheHistory(t *testing.T) {
 
 func TestSoleVoterOnAnOldDiskStopsTheClusterUntilARestore(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--sequencers", "1")
+	c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 	createFiles(t, c, "a", "first")
 	historyID, voter := c.Dial().GetHistoryID(), c.GetNode("sequencer-1")
 	voter.Kill()
@@ -324,7 +324,7 @@ func TestSoleVoterThatLosesItsLastCutInAFullStopReassignsNoPosition(t *testing.T
 	for _, fault := range []string{"flipped bit", "old disk"} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t, "--sequencers", "1")
+			c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 			voter, agent, oldDisk := c.GetNode("sequencer-1"), failovertest.OpenHTTPAgent(t, c.Servers[0], "a"), ""
 			testcluster.WaitUntil(t, func() error { // a roll may add frames
 				voter.Pause()
@@ -354,7 +354,7 @@ func TestSoleVoterThatLosesItsLastCutInAFullStopReassignsNoPosition(t *testing.T
 
 func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--sequencers", "1")
+	c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 	c.WaitUntilHealthy()
 	// No agent is open, so this view is the last commit. A save's cut could be followed by a roll.
 	c.Run("node", "add", "gateway-9", "--role", "gateway", "--address", c.Host+":9")
@@ -376,7 +376,7 @@ func TestSoleVoterWithAFlippedBitInItsLastFrameStopsTheCluster(t *testing.T) {
 
 func TestOverrideOnALaggingVoterStopsTheClusterUntilTheCurrentDiskReturns(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	current, emptied, lagging := c.GetNode("sequencer-1"), c.GetNode("sequencer-2"), c.GetNode("sequencer-3")
 	overrideGate := func(voter *testcluster.Node) {
 		testcluster.WaitUntil(t, func() error {
@@ -415,7 +415,7 @@ func TestVotersOnCopiesAreRefusedWithCommandsThatSucceed(t *testing.T) {
 	for command, keepsHistoryID := range map[string]bool{"restore-copies": false, "confirm-move": true} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t)
+			c := testcluster.StartWithoutArchive(t)
 			createFiles(t, c, "a", "first")
 			historyID := c.Dial().GetHistoryID()
 			c.WaitUntilHealthy()

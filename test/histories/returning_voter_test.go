@@ -17,7 +17,7 @@ import (
 
 func TestRaftStateOfAReturningVoterIsEvidenceOfLostCommits(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t)
+	c := testcluster.StartWithoutArchive(t)
 	current, emptied, lagging := c.GetNode("sequencer-1"), c.GetNode("sequencer-2"), c.GetNode("sequencer-3")
 	createFiles(t, c, "a", "first")
 	lagging.Kill()

@@ -152,7 +152,7 @@ func damageLogFiles(t *testing.T, server *testcluster.Node) (damagedCount int) {
 // The server has cached the locations and descriptors of the copies that become damaged, and are then replaced.
 func TestReadsAfterRepairOfRunningLogServer(t *testing.T) {
 	t.Parallel()
-	r := startRun(t)
+	r := startRun(t, "--archive", "none")
 	g, opened := r.newGenerator(), r.openAgent(r.recordHTTP(r.gateways[0]), "agent")
 	for sequence := uint64(1); sequence <= 20; sequence++ {
 		proposed := g.generateSmallFiles("agent", selectElement(g, boundarySizes...), 256+g.IntN(8<<10), g.IntN(200_000))

@@ -63,7 +63,7 @@ func TestHistoryThatFollowsAnotherRefusesWritesWithoutItsHeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := testcluster.Start(t)
+			c := testcluster.StartWithoutArchive(t)
 			c.Invoke(testcluster.Invocation{Arguments: []string{"put", "a/1", "--agent", "a"}, Stdin: "first"})
 			c.Stop()
 			c.Resume()

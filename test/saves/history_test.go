@@ -14,7 +14,7 @@ import (
 
 func TestClientsOfAnEarlierHistoryAreRefused(t *testing.T) {
 	t.Parallel()
-	ctx, c := testcluster.NewContext(t), testcluster.Start(t)
+	ctx, c := testcluster.NewContext(t), testcluster.StartWithoutArchive(t)
 	putFile := func(agent *client.Agent, content string, baseVersion uint64) error {
 		_, err := agent.Save(ctx, client.Change{Files: []client.Operation{client.Put("a", []byte(content), client.BaseVersion(baseVersion))}})
 		return err

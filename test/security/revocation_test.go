@@ -114,7 +114,7 @@ func TestOperatorCanOverrideGateAfterRestartWithoutOneVoter(t *testing.T) {
 
 func TestRevokedTokensStayRevokedAfterWipeAndBootstrap(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--tls")
+	c := testcluster.StartWithoutArchive(t, "--tls")
 	online, offline := createToken(t, c, "--role", "admin"), createToken(t, c, "--role", "admin", "--cluster-dir", c.Directory)
 	// With a copy of the CA file, only the nodes can record the revocations.
 	certificate, err := os.ReadFile(c.CAFile)

@@ -33,7 +33,7 @@ type fixture struct {
 }
 
 func startFixture(t *testing.T) *fixture {
-	f := &fixture{Cluster: testcluster.Start(t), t: t}
+	f := &fixture{Cluster: testcluster.StartWithoutArchive(t), t: t}
 	f.dialer, f.client = f.Connect(""), f.Dial()
 	var err error
 	f.agent, err = f.client.OpenAgent(testcluster.NewContext(t), "writer")

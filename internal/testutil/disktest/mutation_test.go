@@ -43,7 +43,8 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"logserver/logstore/checkpoint.go", "disk.RemoveDirectory(s.options.FS, ", "s.options.FS.RemoveAll(",
 		"TestIndexWithACorruptInodeIsRebuilt"},
 	{"indexer/slotstore/manifest.go", "if disk.IsDamageError(err) {", "if false {", "TestManifestWithACorruptInodeIsReplaced"},
-	{"resolver/store/store.go", "disk.RemoveDirectory(files, temporaryPath)", "files.RemoveAll(temporaryPath)", "TestStoreWithACorruptInodeIsDiscarded"},
+	{"resolver/store/store.go", "disk.RemoveDirectory(files, temporaryPath)", "files.RemoveAll(temporaryPath)",
+		"TestStoreWithACorruptInodeIsDiscarded"},
 }
 
 func TestMutations(t *testing.T) {

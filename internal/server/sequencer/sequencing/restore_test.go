@@ -33,7 +33,7 @@ func (h *harness) beginRestore(point protocol.CommitPoint) {
 	h.views = cluster.NewViewHolder(h.views.Get().MakePendingView(historyID))
 	h.restartWithOrigin(protocol.OriginRestored)
 	for _, heartbeat := range h.heartbeats {
-		heartbeat.Witness.Point, heartbeat.Witness.IsFinal = point, true
+		heartbeat.Witness.Point, heartbeat.Witness.IsFinal, heartbeat.Witness.HasDrawnID = point, true, true
 	}
 }
 
