@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -36,11 +35,9 @@ func newBackupCommand() *cobra.Command {
 type checkpointSession struct {
 	sequencers *control.Client
 	reader     *reader.Reader
-	// reportWait prints a wait that lasts for minReportedWait.
+	// reportWait takes each new description of what the command waits for.
 	reportWait func(waitsFor string)
 }
-
-const minReportedWait = 3 * time.Second
 
 func setCheckpointAction(command *cobra.Command, action func(context.Context, checkpointSession) error) {
 	flags, timeout := addClientFlags(command), command.Flags().Duration("timeout", 0, "how long to wait (default: until it is done)")
@@ -61,15 +58,8 @@ func setCheckpointAction(command *cobra.Command, action func(context.Context, ch
 			return err
 		}
 		defer dialer.Close()
-		var timer *time.Timer
-		reportWait := func(waitsFor string) {
-			if timer != nil {
-				timer.Stop()
-			}
-			timer = time.AfterFunc(minReportedWait, func() { command.PrintErrln("cutlog: waiting for", waitsFor) })
-		}
-		reportWait("the sequencer leader")
-		defer func() { timer.Stop() }()
+		reportWait, stopReports := startWaitReports(command)
+		defer stopReports()
 		return action(ctx, checkpointSession{control.NewClient(dialer), reader.New(dialer), reportWait})
 	}
 }

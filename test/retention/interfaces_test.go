@@ -110,7 +110,8 @@ func (f *fixture) checkHTTP(history string) {
 	require.Equal(f.t, "seven\n", f.sendRequest(http.StatusOK, "GET", "/v1/files/file?at=latest&min_position=3", ""))
 	const retention = `{"generation":1,"oldest_position":5,"tagged_positions":[2]}`
 	require.JSONEq(f.t, retention, f.sendRequest(http.StatusOK, "GET", "/v1/retention", ""))
-	require.JSONEq(f.t, retention, f.sendRequest(http.StatusOK, "POST", "/v1/gc?before=5&force=true&timeout=3m", ""))
+	require.JSONEq(f.t, strings.TrimSuffix(retention, "}")+`,"tags":[{"name":"kept","position":2}],"dry_run":false}`,
+		f.sendRequest(http.StatusOK, "POST", "/v1/gc?before=5&force=true&timeout=3m", ""))
 	require.JSONEq(f.t, `{"position":7}`, f.sendRequest(http.StatusOK, "POST", "/v1/backup?timeout=3m", ""))
 	require.NotContains(f.t, f.sendRequest(http.StatusGone, "GET", "/page/change?position=5", ""), "four")
 	require.Equal(f.t, 3, strings.Count(f.sendRequest(http.StatusOK, "GET", "/page/history", ""), `"receipt"`))

@@ -60,6 +60,8 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.RevokeToken, auth.Admin), newCallRule(protocol.MarkNodesStopped, auth.Admin),
 		newCallRule(protocol.FinishRestore, auth.Admin), newCallRule(protocol.AcceptDataLoss, auth.Admin),
 		newCallRule(protocol.OverrideGate, auth.Admin), newCallRule(protocol.GetCommittedView, auth.Node),
+		newCallRule(protocol.StartCollection, auth.Admin), newCallRule(protocol.StartRedaction, auth.Admin),
+		newCallRule(protocol.SetMaxAge, auth.Admin),
 		newCallRule(protocol.ReportFailure, auth.Node), newCallRule(protocol.UpdateUndecodableFilesCall, auth.Node),
 	},
 }

@@ -63,6 +63,9 @@ const (
 // EncodingLost is the tombstone, in the archive and its copies, of content whose loss an operator has accepted. No record has it.
 const EncodingLost Encoding = 16
 
+// EncodingRedacted is the tombstone of redacted content. No record has it.
+const EncodingRedacted Encoding = 17
+
 // Operation is one file operation, without its content.
 type Operation struct {
 	Kind Kind

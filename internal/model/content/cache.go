@@ -129,6 +129,19 @@ func NewCache(byteLimit int) Cache {
 // IsEnabled reports whether c can hold anything.
 func (c Cache) IsEnabled() bool { return c.storage != nil }
 
+// Clear drops all content of c, and of every cache that shares its storage.
+func (c Cache) Clear() {
+	for index := 0; c.IsEnabled() && index < len(c.storage.shards); index++ {
+		shard := &c.storage.shards[index]
+		shard.mutex.Lock()
+		shard.files.Purge()
+		shard.mutex.Unlock()
+	}
+	retainedBases.mutex.Lock()
+	defer retainedBases.mutex.Unlock()
+	retainedBases.bases.Purge()
+}
+
 // FindCached looks up name for a read.
 func (c Cache) FindCached(name Name) Base {
 	if c.IsEnabled() {

@@ -27,6 +27,11 @@ func (p *Part) Code(c *codec.Coder) {
 	c.Bytes(&p.Data)
 }
 
+// IsTombstone reports whether p stands for content that was lost or redacted.
+func (p Part) IsTombstone() bool {
+	return p.Encoding == change.EncodingLost || p.Encoding == change.EncodingRedacted
+}
+
 // IsDelta reports whether p needs a base.
 func (p Part) IsDelta() bool {
 	return p.Encoding == change.EncodingBaseDelta || p.Encoding == change.EncodingDelta

@@ -19,6 +19,8 @@ func (s *service) registerArchiveCalls() {
 	transport.HandleCall(s.environment.Calls, protocol.GetRetention, auth.Reader, s.serveRetention)
 	handleArchiveCall(s, protocol.PollBackup, s.machine.PollBackup)
 	handleArchiveCall(s, protocol.StartCollection, s.machine.StartCollection)
+	handleArchiveCall(s, protocol.StartRedaction, s.machine.StartRedaction)
+	handleArchiveCall(s, protocol.SetMaxAge, s.machine.SetMaxAge)
 	handleArchiveCall(s, protocol.PollCollection, s.machine.PollCollection)
 }
 

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
@@ -214,15 +212,4 @@ func (a *Archiver) deleteOrphans() {
 			a.swept, a.purgedGeneration, a.deletionRetry = catalog, generation, retryState{}
 		}
 	})
-}
-
-// listUnpurgedNodes returns the nodes that are not down, and may hold content that generation has expired.
-func (a *Archiver) listUnpurgedNodes(generation uint64) (unpurged []cluster.NodeID) {
-	for _, node := range a.State.View.Nodes {
-		holdsContent := !node.Removed && !slices.Contains([]cluster.Role{cluster.Sequencer, cluster.Aggregator}, node.Role)
-		if holdsContent && !a.Peers.IsDown(node.ID) && a.Peers.GetPeer(node.ID).Health.PurgedGeneration < generation {
-			unpurged = append(unpurged, node.ID)
-		}
-	}
-	return unpurged
 }

@@ -17,11 +17,14 @@ type ApplyResult struct {
 	Refusal error
 }
 
+// unarchivedCommands change nothing that needs a checkpoint.
+var unarchivedCommands = []CommandKind{CommandBeginTerm, CommandPrepareCheckpoint, CommandCommitCheckpoint, CommandTrim, CommandRecordAge}
+
 // Apply is the only way to change s. After an error the sequencer must stop.
 func (s *State) Apply(store raftstore.Transaction, applied *Command) (result ApplyResult, err error) {
 	s.raiseFormatVersion(store)
 	s.countCommand(store, applied)
-	if !slices.Contains([]CommandKind{CommandBeginTerm, CommandPrepareCheckpoint, CommandCommitCheckpoint, CommandTrim}, applied.Kind) {
+	if !slices.Contains(unarchivedCommands, applied.Kind) {
 		s.recordChange(store)
 	}
 	switch applied.Kind {
@@ -53,6 +56,9 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		s.commitCheckpoint(store, *applied.Checkpoint)
 	case CommandTrim:
 		s.trimRows(store, applied)
+	case CommandRecordAge:
+		s.Ages = s.Ages.advance(applied.ElapsedMilliseconds, applied.Position, s.View.Retention.Oldest)
+		s.writeRow(store, []byte{prefixAges}, &s.Ages)
 	}
 	return result, err
 }

@@ -19,6 +19,7 @@ type Archived struct {
 	Tags          []protocol.Tag
 	RevokedTokens []string
 	Retention     cluster.Retention
+	Ages          AgeClock
 }
 
 // Code implements codec.Value.
@@ -28,6 +29,7 @@ func (a *Archived) Code(c *codec.Coder) {
 	codec.Values(c, &a.Tags)
 	codec.Slice(c, &a.RevokedTokens, (*codec.Coder).String)
 	a.Retention.Code(c)
+	a.Ages.Code(c)
 }
 
 type archivedLog struct {
@@ -97,6 +99,7 @@ func (a *Archived) MakeRows(view *cluster.View, restored checkpoint.Checkpoint) 
 	}
 	a.StoredCut = a.LastCut
 	addRow([]byte{prefixCounters}, &a.Counters)
+	addRow([]byte{prefixAges}, &a.Ages)
 	addRow([]byte{prefixCheckpoint}, &CheckpointState{
 		LastAttempt: restored.Number, Committed: Coverage{Checkpoint: restored, LastSegment: a.LastSegment},
 		TrimmedCut: a.LastCut, TrimmedPosition: a.LastPosition, TrimmedCheckpoint: restored.Number,

@@ -34,6 +34,9 @@ const (
 	CommandPrepareCheckpoint
 )
 
+// CommandRecordAge advances the AgeClock.
+const CommandRecordAge CommandKind = 27
+
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
 const hashesFlag CommandKind = 0x40
 
@@ -73,6 +76,9 @@ type Command struct {
 	// Cut, which ends at position, is the last that CommandTrim deletes, or 0.
 	Cut         uint64
 	SegmentKeys []SegmentKey
+
+	// ElapsedMilliseconds have passed for the leader since its last CommandRecordAge, or the start of its term.
+	ElapsedMilliseconds uint64
 }
 
 // Code implements codec.Value.
@@ -148,6 +154,9 @@ func (m *Command) codeFields(c *codec.Coder) {
 		codec.Uint(c, &m.Cut)
 		codec.Uint(c, &m.Position)
 		codec.Values(c, &m.SegmentKeys)
+	case CommandRecordAge:
+		codec.Uint(c, &m.ElapsedMilliseconds)
+		codec.Uint(c, &m.Position)
 	default:
 		c.Fail("unknown command kind %d; a newer release may have written it", m.Kind)
 	}

@@ -33,6 +33,7 @@ func (s *State) applyRestore(store raftstore.Transaction, restore *Command) erro
 	if s.View.Anchor.Position > s.LastPosition {
 		s.View.Anchor = cluster.Anchor{}
 	}
+	s.truncateRetention(store)
 	s.writeCounters(store)
 	s.writeRow(store, []byte{prefixView}, s.View)
 	s.setLoss(store, "")

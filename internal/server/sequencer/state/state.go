@@ -19,6 +19,7 @@ type State struct {
 	View *cluster.View
 	Logs map[string]*Log
 	Tags map[string]uint64
+	Ages AgeClock
 
 	Terms TermTable
 	// Loss, unless empty, describes commits that the state lacks. Nothing is served until a restore clears it.

@@ -18,6 +18,7 @@ const minFormatVersion, formatVersion = 1, 4
 // The first byte of each key. Integers in keys are big-endian.
 const (
 	prefixCheckpoint    = 'a' // CheckpointState
+	prefixAges          = 'b' // AgeClock
 	prefixCut           = 'c' // cut number: protocol.Cut
 	prefixTerm          = 'e' // term ID: the number of commands at its end
 	prefixFormat        = 'f' // formatVersion
@@ -141,9 +142,10 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 	_, viewErr := readRow(store, []byte{prefixView}, s.View)
 	_, countersErr := readRow(store, []byte{prefixCounters}, &s.Counters)
 	_, checkpointErr := readRow(store, []byte{prefixCheckpoint}, &s.CheckpointState)
+	_, agesErr := readRow(store, []byte{prefixAges}, &s.Ages)
 	loss, _, lossErr := store.Get([]byte{prefixLoss})
 	s.Loss = string(loss)
-	err := errors.Join(viewErr, countersErr, lossErr, checkpointErr,
+	err := errors.Join(viewErr, countersErr, lossErr, checkpointErr, agesErr,
 		scanPrefix(store, prefixTerm, func(termID []byte, count *integerRow) {
 			s.Terms.setTermEnd(protocol.CommitPoint{TermID: binary.BigEndian.Uint64(termID), CommandCount: uint64(*count)})
 		}),

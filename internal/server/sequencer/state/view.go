@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
@@ -25,8 +23,8 @@ func (s *State) setView(store raftstore.Transaction, view *cluster.View) *apierr
 	if s.View.HasLatestTag && s.HasLatestTag() {
 		view.HasLatestTag = true // the tag may have been set again since the view was proposed
 	}
-	if view.Retention.Generation != s.View.Retention.Generation {
-		view.Retention = s.PlanRetention(view.Retention.Oldest)
+	if proposed := &view.Retention; proposed.GetExpiryGeneration() > s.View.Retention.Generation {
+		view.Retention = s.PlanRetention(proposed.Oldest, proposed.PurgeGeneration == proposed.Generation)
 	}
 	s.View = view
 	s.writeRow(store, []byte{prefixView}, view)
@@ -44,21 +42,4 @@ func (s *State) CheckArchiveURL(url string) *apierror.Error {
 		return apierror.New(apierror.InvalidArgument, "the archive URL is empty")
 	}
 	return nil
-}
-
-// PlanRetention returns the retention after a collection of the positions below before. It is the current one if nothing more expires.
-func (s *State) PlanRetention(before uint64) cluster.Retention {
-	current := s.View.Retention
-	planned := cluster.Retention{Generation: current.Generation + 1, PurgeGeneration: current.PurgeGeneration, Oldest: max(before, current.Oldest)}
-	for _, position := range s.Tags {
-		if 0 < position && position < planned.Oldest {
-			planned.Tagged = append(planned.Tagged, position)
-		}
-	}
-	slices.Sort(planned.Tagged)
-	planned.Tagged = slices.Compact(planned.Tagged)
-	if planned.Oldest <= max(current.Oldest, 1) && slices.Equal(planned.Tagged, current.Tagged) {
-		return current
-	}
-	return planned
 }

@@ -1,0 +1,24 @@
+package checkpoints
+
+import (
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+)
+
+// ListHoldingNodes returns the nodes that may hold content that generation has removed, even if they are down or removed.
+func (a *Archiver) ListHoldingNodes(generation uint64) []cluster.Node {
+	return slices.DeleteFunc(slices.Clone(a.State.View.Nodes), func(node cluster.Node) bool {
+		return node.Role == cluster.Sequencer || node.Role == cluster.Aggregator || a.Peers.GetPeer(node.ID).Health.PurgedGeneration >= generation
+	})
+}
+
+// listUnpurgedNodes returns those of ListHoldingNodes that a collection waits for.
+func (a *Archiver) listUnpurgedNodes(generation uint64) (unpurged []cluster.NodeID) {
+	for _, node := range a.ListHoldingNodes(generation) {
+		if !node.Removed && !a.Peers.IsDown(node.ID) {
+			unpurged = append(unpurged, node.ID)
+		}
+	}
+	return unpurged
+}

@@ -1,0 +1,69 @@
+// Package expiry measures the age of positions, and collects those that exceed the retention's maximum.
+package expiry
+
+import (
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
+)
+
+// A collection rewrites the oldest tree, so it waits until a position exceeds the maximum age by a step. A step is a
+// fraction of that age, and the clock advances several times in each.
+const (
+	stepDivisor       = 4
+	maxStep           = time.Hour
+	samplesPerStep    = 2
+	maxSampleInterval = time.Minute
+)
+
+// Controller is the leader's work on the maximum age for one term.
+type Controller struct {
+	*controller.Term
+	proposeView func(*state.Command, func(error)) error
+	// The time through measuredAt is in a command.
+	measuredAt time.Duration
+}
+
+// NewController returns a controller that is idle until the view has an archive.
+func NewController(current *controller.Term, proposeView func(*state.Command, func(error)) error) *Controller {
+	return &Controller{Term: current, proposeView: proposeView, measuredAt: current.Since}
+}
+
+// Tick advances the clock, and starts a collection if one is due.
+func (c *Controller) Tick() {
+	view := c.State.View
+	oldest := max(view.Retention.Oldest, 1)
+	if view.ArchiveURL == "" || view.ClusterVersion < cluster.ArchiveVersion || c.State.LastPosition <= oldest {
+		return
+	}
+	maxAge := time.Duration(view.Retention.MaxAgeSeconds) * time.Second
+	if maxAge == 0 {
+		// A maximum that is set later needs the earlier ages. An idle cluster commits nothing for them.
+		if c.State.LastPosition > c.State.Ages.FindPosition(0) {
+			c.recordAge(maxSampleInterval)
+		}
+		return
+	}
+	step := min(maxAge/stepDivisor, maxStep)
+	c.recordAge(min(step/samplesPerStep, maxSampleInterval))
+	if c.findPosition(maxAge+step) > oldest && c.State.Committed.CollectedGeneration == view.Retention.Generation {
+		next := c.State.CloneNextView()
+		next.Retention = c.State.PlanRetention(c.findPosition(maxAge), false)
+		_ = c.proposeView(&state.Command{Kind: state.CommandSetView, View: next}, func(error) {}) // the next tick repeats it
+	}
+}
+
+func (c *Controller) findPosition(age time.Duration) uint64 {
+	return c.State.Ages.FindPosition(uint64(age.Milliseconds()))
+}
+
+// recordAge loses the time of a command that does not commit, which only delays a collection.
+func (c *Controller) recordAge(interval time.Duration) {
+	elapsed := c.Now - c.measuredAt
+	sample := state.Command{Kind: state.CommandRecordAge, ElapsedMilliseconds: uint64(elapsed.Milliseconds()), Position: c.State.LastPosition}
+	if elapsed >= interval && c.Propose(&sample, nil) == nil {
+		c.measuredAt = c.Now
+	}
+}

@@ -1,0 +1,77 @@
+package sequencing
+
+import (
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/checkpoints"
+)
+
+// maxAgeLimitSeconds is a century, which keeps sums of ages within a time.Duration.
+const maxAgeLimitSeconds = 100 * 365 * 24 * 60 * 60
+
+// StartCollection serves protocol.StartCollection. It commits a new generation only if that expires more.
+func (m *Machine) StartCollection(request *protocol.CollectionRequest, done func(*cluster.Retention, error)) {
+	m.changeRetention(request.IsDryRun, done, func() (none cluster.Retention, _ error) {
+		if head := m.env.State.LastPosition; request.Before > head {
+			return none, m.env.State.NewUnpublishedError(request.Before).WithPosition(head)
+		}
+		return m.env.State.PlanRetention(request.Before, request.PurgesRestorePoints), nil
+	})
+}
+
+// StartRedaction serves protocol.StartRedaction.
+func (m *Machine) StartRedaction(request *protocol.RedactionRequest, done func(*cluster.Retention, error)) {
+	m.changeRetention(request.IsDryRun, done, func() (cluster.Retention, error) { return m.env.State.PlanRedaction(request.Redaction) })
+}
+
+// SetMaxAge serves protocol.SetMaxAge.
+func (m *Machine) SetMaxAge(request *protocol.MaxAgeRequest, done func(*cluster.Retention, error)) {
+	m.changeRetention(false, done, func() (cluster.Retention, error) {
+		planned := m.env.State.View.Retention
+		if planned.MaxAgeSeconds = request.Seconds; request.Seconds > maxAgeLimitSeconds {
+			return planned, apierror.New(apierror.InvalidArgument, "the retention is %d seconds, expected at most 100 years", request.Seconds)
+		}
+		return planned, nil
+	})
+}
+
+// changeRetention commits the result of plan, unless that is the current retention.
+func (m *Machine) changeRetention(isDryRun bool, done func(*cluster.Retention, error), plan func() (cluster.Retention, error)) {
+	m.readArchiver(func(_ *checkpoints.Archiver, err error) {
+		var planned cluster.Retention
+		if err == nil {
+			planned, err = plan()
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		current := &m.env.State.View.Retention
+		if isDryRun || planned.Generation == current.Generation && planned.PurgeGeneration == current.PurgeGeneration &&
+			planned.MaxAgeSeconds == current.MaxAgeSeconds {
+			done(&planned, nil)
+			return
+		}
+		finish := func(err error) { done(&m.env.State.View.Retention, err) }
+		m.submitViewChange(&protocol.ControlRequest{}, finish, func(_ *leader, view *cluster.View) error {
+			view.Retention = planned
+			return nil
+		})
+	})
+}
+
+// PollCollection serves protocol.PollCollection.
+func (m *Machine) PollCollection(request *protocol.ProgressRequest, done func(*protocol.Progress, error)) {
+	m.readArchiver(func(a *checkpoints.Archiver, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		progress := a.PollCollection(request.Goal)
+		if progress.WaitsFor == "" {
+			progress.UnpurgedNodes = a.ListHoldingNodes(request.Goal)
+		}
+		done(progress, nil)
+	})
+}

@@ -1,0 +1,76 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
+)
+
+// Every view has the redactions, and every read of content searches them.
+const maxRedactionCount, maxRedactionPathBytes = 4096, 512 << 10
+
+// PlanRetention returns the retention after a collection of the positions below before. If nothing more expires, its generation is
+// the current one. With purgesRestorePoints, no restore point may keep what that generation has removed.
+func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.Retention {
+	planned := s.View.Retention
+	oldest := max(before, planned.Oldest)
+	var tagged []uint64
+	for _, tag := range protocol.ListRetainingTags(s.ListTags()) {
+		if 0 < tag.Position && tag.Position < oldest && planned.CheckTree(tag.Position) == nil {
+			tagged = append(tagged, tag.Position)
+		}
+	}
+	slices.Sort(tagged)
+	if tagged = slices.Compact(tagged); oldest > max(planned.Oldest, 1) || !slices.Equal(tagged, planned.Tagged) {
+		planned.Generation, planned.Oldest, planned.Tagged = planned.Generation+1, oldest, tagged
+		planned.Redactions = slices.DeleteFunc(slices.Clone(planned.Redactions), func(redaction cluster.Redaction) bool {
+			return planned.FindTree(redaction.From) > redaction.Head
+		})
+	}
+	if purgesRestorePoints {
+		planned.PurgeGeneration = planned.Generation
+	}
+	return planned
+}
+
+// PlanRedaction returns the retention with redaction. It is the current one if that has all of its positions.
+func (s *State) PlanRedaction(redaction cluster.Redaction) (cluster.Retention, error) {
+	planned := s.View.Retention
+	switch err := change.ValidatePath(redaction.Path); {
+	case err != nil:
+		return planned, err
+	case redaction.Head > s.LastPosition:
+		return planned, s.NewUnpublishedError(redaction.Head).WithPosition(s.LastPosition)
+	case redaction.From == 0 || redaction.From > redaction.Through || redaction.Through > redaction.Head:
+		return planned, apierror.New(apierror.InvalidArgument, "the redaction has the positions %d to %d, expected a range within 1 to %d",
+			redaction.From, redaction.Through, redaction.Head)
+	case planned.Redactions.ContainsRange(redaction.Path, redaction.From, redaction.Through):
+		return planned, nil
+	}
+	planned.Generation++
+	planned.PurgeGeneration, redaction.Generation = planned.Generation, planned.Generation
+	planned.Redactions = append(slices.Clip(planned.Redactions), redaction)
+	pathBytes := 0
+	for _, listed := range planned.Redactions {
+		pathBytes += len(listed.Path)
+	}
+	err := cmp.Or(change.CheckLimit("redaction count", len(planned.Redactions), maxRedactionCount),
+		change.CheckLimit("size of the redacted paths", pathBytes, maxRedactionPathBytes))
+	if err != nil {
+		return planned, apierror.New(apierror.LimitExceeded, "%s; `cutlog gc` drops the redactions whose versions it expires",
+			apierror.From(err).Message)
+	}
+	return planned, nil
+}
+
+// truncateRetention follows a restore, which may give the positions after its head to other changes.
+func (s *State) truncateRetention(store raftstore.Transaction) {
+	s.View.Retention = s.View.Retention.Truncate(s.LastPosition)
+	s.Ages.Samples = slices.DeleteFunc(slices.Clone(s.Ages.Samples), func(sample AgeSample) bool { return sample.Position > s.LastPosition })
+	s.writeRow(store, []byte{prefixAges}, &s.Ages)
+}
