@@ -34,11 +34,13 @@ func TestInterruptedRestoreResumesAndLeavesTheSourceUnchanged(t *testing.T) {
 func TestRestoreVerifiesFilesAndCopiesOnlyWhatIsMissing(t *testing.T) {
 	source, target := newTestArchive(t), newTestArchive(t)
 	source.addCheckpoint(objectBytes + 5)
-	large := source.memory.GetObjects()[getObjectKey(source.catalog.Entries[0].File.Pack, 0)]
-	smallKey := getObjectKey(source.catalog.Entries[1].File.Pack, 0)
+	layers, err := source.readPage(t.Context(), source.catalog.Root.Children[0].File)
+	require.NoError(t, err)
+	large := source.memory.GetObjects()[getObjectKey(layers.Entries[0].File.Pack, 0)]
+	smallKey := getObjectKey(source.catalog.Root.Entries[0].File.Pack, 0)
 	small := source.memory.GetObjects()[smallKey]
 	require.NoError(t, source.memory.Delete(t.Context(), smallKey))
-	_, err := newRestore(source, target).Run(t.Context())
+	_, err = newRestore(source, target).Run(t.Context())
 	require.ErrorIs(t, err, fs.ErrNotExist)
 	require.NoError(t, source.memory.Create(t.Context(), smallKey, small))
 	resumed := newRestore(source, target)

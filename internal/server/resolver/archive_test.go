@@ -26,6 +26,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
+	"github.com/civet-labs/cutlog/internal/testutil/archivetest"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
@@ -114,7 +115,7 @@ func (f *archiveFixture) commitCheckpoint(position uint64) (isCollected bool) {
 	}
 	if oldest := f.environment.Views.Get().Retention.Oldest; result.IsCollected && oldest > 1 {
 		require.GreaterOrEqual(f, reader.Snapshot.Through, oldest-1)
-		for _, entry := range f.environment.Archive.GetLoadedCatalog().Entries {
+		for _, entry := range archivetest.ListEntries(f, reader.Store, reader.Checkpoint) {
 			require.True(f, entry.Kind != checkpoint.History || entry.First >= oldest)
 		}
 	}

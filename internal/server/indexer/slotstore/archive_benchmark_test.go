@@ -49,8 +49,8 @@ func startBenchmarkStore(b *testing.B, slots cluster.SlotSet, tracker *archive.T
 	return store
 }
 
-func (l *testLeader) sumEntryBytes() (byteCount float64) {
-	for _, entry := range l.committed.Entries {
+func (l *testLeader) sumEntryBytes(b *testing.B) (byteCount float64) {
+	for _, entry := range l.listEntries(b) {
 		byteCount += float64(entry.File.Size)
 	}
 	return byteCount
@@ -82,15 +82,15 @@ func BenchmarkArchive(b *testing.B) {
 	}
 	c.ingestThrough(w.fileCount)
 	writeCheckpoint()
-	importBytes := leader.sumEntryBytes()
+	importBytes := leader.sumEntryBytes(b)
 	for processTime, maxDuration = 0, 0; c.head < w.fileCount+editCount; writeCheckpoint() {
 		c.ingestThrough(min(c.head+slotCount*editsPerSlotAndCheckpoint, w.fileCount+editCount))
 	}
 	b.Run("Jobs", func(b *testing.B) {
 		b.ReportMetric(float64(processTime)/float64(editCount), "ns/op")
-		b.ReportMetric((leader.sumEntryBytes()-importBytes)/float64(editCount), "archive-B")
+		b.ReportMetric((leader.sumEntryBytes(b)-importBytes)/float64(editCount), "archive-B")
 		b.ReportMetric(float64(objects.readBytes.Load())/float64(editCount), "downloaded-B")
-		b.ReportMetric(float64(len(leader.committed.Entries)), "entries")
+		b.ReportMetric(float64(len(leader.listEntries(b))), "entries")
 		b.ReportMetric(maxDuration.Seconds(), "longest-s")
 	})
 	measureEmptyStore := func(name string, use func(*Store)) {

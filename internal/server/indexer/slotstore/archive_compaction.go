@@ -15,19 +15,29 @@ const (
 	maxMergeFactor = 16
 )
 
-// archivedMergeCount layers are merged while no snapshot follows them.
-const archivedMergeCount = 8
+const (
+	// archivedMergeCount layers are merged while no snapshot follows them.
+	archivedMergeCount = 8
+	// Only the newest mergeWindowCount layers of a slot are merged, so a job reads a bounded part of the catalog.
+	mergeWindowCount = 256
+)
 
-// compactTables writes the snapshots and merges of slots that are due, as far as the budget allows.
+// compactTables writes the indexes, snapshots and merges of slots that are due, as far as the budget allows.
 // It reads only the archive, so nothing that a collection has removed returns from a local table.
 func (j *archiveJob) compactTables(slots cluster.SlotSet) error {
+	if err := j.uploadIndexes(slots); err != nil {
+		return err
+	}
 	for _, kind := range []tableKind{rowSnapshot, contentSnapshot} {
 		if err := j.uploadSnapshot(slots, kind); err != nil {
 			return err
 		}
 		for remaining := slots; !remaining.IsEmpty() && j.remainingBytes > 0; {
-			layers, sharing := j.selectArchivedMerge(remaining, kind)
-			if err := j.mergeArchivedLayers(sharing, layers); err != nil {
+			layers, sharing, err := j.selectArchivedMerge(remaining, kind)
+			if err == nil {
+				err = j.mergeArchivedLayers(sharing, layers)
+			}
+			if err != nil {
 				return err
 			}
 			remaining = remaining.Subtract(sharing)
@@ -60,19 +70,33 @@ func (j *archiveJob) uploadSnapshot(slots cluster.SlotSet, kind tableKind) error
 }
 
 // selectArchivedMerge returns the layers to merge for the first of slots, if any, and those of slots to which that applies.
-func (j *archiveJob) selectArchivedMerge(slots cluster.SlotSet, kind tableKind) (layers tableList, sharing cluster.SlotSet) {
-	set := j.view.bySlot[slots.GetFirst()]().selectSet(kind)
-	positions := positionRange{1, j.Previous.Head.Position}
+func (j *archiveJob) selectArchivedMerge(slots cluster.SlotSet, kind tableKind) (layers tableList, sharing cluster.SlotSet, _ error) {
+	c := j.openArchived(slots)
+	defer c.close()
+	set, positions := c.loadNewestTables(slots.GetFirst(), kind), positionRange{1, c.position}
 	if layers = set.findMergeableLayers(maxMergeFactor * j.store.limits.layerBytes); layers != nil {
 		positions = layers.getRange()
 	}
 	expected := set.listLayers(positions.First, positions.Through)
 	for id := range slots.All() {
-		if slices.Equal(j.view.bySlot[id]().selectSet(kind).listLayers(positions.First, positions.Through), expected) {
+		if slices.Equal(c.loadNewestTables(id, kind).listLayers(positions.First, positions.Through), expected) {
 			sharing.Add(id)
 		}
 	}
-	return layers, sharing
+	return layers, sharing, c.err
+}
+
+// loadNewestTables returns the last mergeWindowCount archived layers of a slot, and the snapshots of kind among them.
+func (c *compaction) loadNewestTables(id cluster.Slot, kind tableKind) *tableSet {
+	set, positions := new(tableSet), positionRange{1, c.position}
+	for layer := range c.listArchivedTables(kind.getLayerKind(), id, positions, false) {
+		if set.layers = append(set.layers, layer); len(set.layers) == mergeWindowCount {
+			positions.First = layer.First
+			break
+		}
+	}
+	set.snapshots = slices.Collect(c.listArchivedTables(kind, id, positions, false))
+	return set
 }
 
 // findMergeableLayers returns the oldest run of layers that is worth a merge. No run spans a snapshot, because a scan would then

@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/bucket"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/archive"
+	"github.com/civet-labs/cutlog/internal/testutil/archivetest"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 )
 
@@ -23,7 +24,8 @@ type testLeader struct {
 	fetch     FetchFunc
 	retention cluster.Retention
 	// committed may be later than the checkpoint that tracker knows.
-	committed *checkpoint.Catalog
+	committed     *checkpoint.Catalog
+	maxPageLength int
 }
 
 func newTestLeader(objects bucket.Bucket, fetch FetchFunc) *testLeader {
@@ -40,6 +42,7 @@ func (l *testLeader) commitCheckpoint(ctx context.Context, store *Store, positio
 	}
 	next := checkpoint.Checkpoint{Number: l.committed.Number + 1, Head: makeHead(position), CollectedGeneration: l.retention.Generation}
 	next.RetentionGeneration = l.retention.Generation
+	archived.MaxPageLength = l.maxPageLength
 	var edit checkpoint.Edit
 	for _, slots := range groups {
 		job := &protocol.ArchiveJob{Previous: l.committed.Checkpoint, Head: next.Head, Retention: l.retention}
@@ -62,6 +65,12 @@ func (l *testLeader) commitCheckpoint(ctx context.Context, store *Store, positio
 	}
 	l.committed = catalog
 	return archived.DeleteOrphans(ctx, l.committed, nil)
+}
+
+func (l *testLeader) listEntries(t testing.TB) []checkpoint.Entry {
+	archived, err := l.tracker.GetStore()
+	require.NoError(t, err)
+	return archivetest.ListEntries(t, archived, l.committed.Checkpoint)
 }
 
 // archiveHarness is a harness whose store has an archive.

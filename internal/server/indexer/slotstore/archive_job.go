@@ -49,12 +49,23 @@ func (s *Store) RunArchiveJob(ctx context.Context, job archive.Job, fetch FetchF
 	if j.Catalog.CollectedGeneration < j.Retention.Generation {
 		s.cancelRewrite()
 		j.removeReservations()
+		if err := j.prepareCollection(); err != nil {
+			return err
+		}
 		isCollected, err := j.collectTables(job.Slots)
 		result.IsCollected = isCollected
 		return err
 	}
 	result.IsCollected = true
 	return j.advanceRewrite()
+}
+
+// prepareCollection loads the job's tables, and removes the indexes that may name expired rows.
+func (j *archiveJob) prepareCollection() (err error) {
+	if err = j.removeExpiredIndexes(); err == nil {
+		j.view, err = j.loadAllTables()
+	}
+	return err
 }
 
 func (s *Store) newArchiveJob(ctx context.Context, job archive.Job, view *archiveView, edit *checkpoint.Edit) *archiveJob {
@@ -85,7 +96,7 @@ func (j *archiveJob) addTable(
 	q *query, pack *archive.PackWriter, metadata *tableMetadata, records iter.Seq[*record],
 ) (isAdded bool, _ error) {
 	file, err := pack.AddFile(func(output io.Writer) error { return encodeTable(j.pacer, metadata, records, output) })
-	if err = cmp.Or(q.err, err, j.ctx.Err()); err != nil || metadata.RecordCount == 0 && !metadata.Kind.isSnapshot() {
+	if err = cmp.Or(q.err, err, j.ctx.Err()); err != nil || metadata.RecordCount == 0 && metadata.Kind.isLayer() {
 		return false, err
 	}
 	j.edit.Added = append(j.edit.Added, checkpoint.Entry{
@@ -106,6 +117,6 @@ func (j *archiveJob) uploadTable(c *compaction, kind tableKind, positions positi
 
 func (j *archiveJob) removeTables(slots cluster.SlotSet, tables tableList) {
 	for _, table := range tables {
-		j.edit.Removed = append(j.edit.Removed, checkpoint.Removal{File: table.archived, Slots: slots})
+		j.edit.Removed = append(j.edit.Removed, checkpoint.Removal{File: table.archived, Slots: slots, Through: table.Through})
 	}
 }

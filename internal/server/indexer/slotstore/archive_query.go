@@ -3,6 +3,7 @@ package slotstore
 import (
 	"errors"
 	"iter"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -31,23 +32,15 @@ func getTable(source source) *table {
 	return table
 }
 
-// getArchivedSlot returns the archived tables of a slot, which must be complete through position. After an error there are none.
-func (q *query) getArchivedSlot(id cluster.Slot, position uint64) *archivedSlot {
-	if view := q.archive; view != nil && view.slots.Contains(id) && view.catalog.Head.Position >= position {
-		return view.bySlot[id]()
-	}
-	if q.err == nil {
-		q.err = ErrNeedsArchive
-	}
-	return new(archivedSlot)
-}
-
 // listArchivedSources returns what list selects for each scanned slot of set, newest first.
 // The slots' tables can differ, because different groups may have written them.
-func (q *query) listArchivedSources(set *tableSet, list func(*archivedSlot) []source) (sources []source) {
+func (q *query) listArchivedSources(set *tableSet, list func(cluster.Slot) []source) (sources []source) {
 	parts := map[source]*slotSource{}
 	for id := range q.selectScannedSlots(set).All() {
-		for _, selected := range list(q.getArchivedSlot(id, set.base)) {
+		if !q.requireArchive(id, set.base) {
+			return nil
+		}
+		for _, selected := range list(id) {
 			if parts[selected] == nil {
 				parts[selected] = &slotSource{table: getTable(selected)}
 				sources = append(sources, parts[selected])
@@ -61,28 +54,44 @@ func (q *query) listArchivedSources(set *tableSet, list func(*archivedSlot) []so
 
 // listArchivedState returns the last archived snapshots of kind through position, and the layers from there to position.
 func (q *query) listArchivedState(set *tableSet, kind tableKind, position uint64) []source {
-	return q.listArchivedSources(set, func(a *archivedSlot) []source { return a.selectSet(kind).listStateSources(position) })
+	return q.listArchivedSources(set, func(id cluster.Slot) []source {
+		return q.loadArchivedState(id, kind, position).listStateSources(position)
+	})
 }
 
 // listLayers extends tableSet.listLayers into the archive. A local layer and an archived one may have the same rows.
 func (q *query) listLayers(set *tableSet, first, through uint64) []source {
+	return q.listLimitedLayers(set, first, through, math.MaxUint64)
+}
+
+// listLimitedLayers is listLayers, but a result of more than maxBytes may be incomplete.
+func (q *query) listLimitedLayers(set *tableSet, first, through, maxBytes uint64) []source {
 	layers := set.listLayers(first, through)
 	if through = min(through, set.base); max(first, 1) > through {
 		return layers
 	}
-	return append(layers, q.listArchivedSources(set, func(a *archivedSlot) []source { return a.rows.listLayers(first, through) })...)
+	return append(layers, q.listArchivedSources(set, func(id cluster.Slot) (selected []source) {
+		var size uint64
+		for layer := range q.listArchivedTables(rowLayer, id, positionRange{first, through}, false) {
+			if selected, size = append(selected, layer), size+layer.Size; size > maxBytes {
+				break
+			}
+		}
+		return selected
+	})...)
 }
 
-// listKeyLayers yields the layers that may have rows of key through a position. It needs the archive only after the local ones.
-func (q *query) listKeyLayers(set *tableSet, key string, through uint64) iter.Seq[source] {
+// listNameLayers yields the layers that may have rows of names through a position, newest first. The names have the same key.
+// It needs the archive only after the local layers.
+func (q *query) listNameLayers(set *tableSet, through uint64, names ...[]byte) iter.Seq[source] {
 	return func(yield func(source) bool) {
 		for _, layer := range set.listLayers(1, through) {
 			if !yield(layer) {
 				return
 			}
 		}
-		if set.base > 0 {
-			slices.Values(q.getArchivedSlot(cluster.GetPathSlot(key), set.base).rows.listLayers(1, min(through, set.base)))(yield)
+		if set.base > 0 && q.requireArchive(cluster.GetKeySlot(names[0][1:]), set.base) {
+			q.searchArchivedLayers(names, positionRange{1, min(through, set.base)}, false)(yield)
 		}
 	}
 }
@@ -103,24 +112,45 @@ func (q *query) listStateSources(set *tableSet, position uint64) []source {
 
 // findArchivedContent is findContent in the archive. It prefers a snapshot, where the files of a tree lie together.
 func (q *query) findArchivedContent(version uint64) (source, []byte) {
-	if q.archive == nil || version > q.archive.catalog.Head.Position {
+	id := cluster.GetKeySlot(q.contentName[1:])
+	if q.archive == nil || version > q.archive.catalog.Head.Position || !q.requireArchive(id, version) {
 		return nil, nil
 	}
-	set := &q.getArchivedSlot(cluster.GetKeySlot(q.contentName[1:]), version).content
-	sources := set.listLayers(version, version)
-	if snapshot, _ := set.findState(q.position); snapshot != nil && snapshot.contains(version) {
-		sources = append([]source{snapshot}, sources...)
+	findValue := func(sources ...source) (source, []byte) {
+		for _, source := range sources {
+			if found := source.findRecord(q, q.contentName, version); found.position == version {
+				return source, found.value
+			}
+		}
+		return nil, nil
 	}
-	for _, source := range sources {
-		if found := source.findRecord(q, q.contentName, version); found.position == version {
-			return source, found.value
+	state := q.loadArchivedState(id, contentSnapshot, q.position)
+	if len(state.snapshots) > 0 && state.snapshots[0].contains(version) {
+		if snapshot, value := findValue(state.snapshots[0]); snapshot != nil {
+			return snapshot, value
 		}
 	}
-	return nil, nil
+	if layers := state.listLayers(version, version); len(layers) > 0 {
+		return findValue(layers...)
+	}
+	return findValue(q.listArchivedLayers(contentLayer, id, positionRange{version, version})...)
 }
 
 // prefetchTables opens the archived ones of sources at name concurrently, because a scan would wait for each in turn.
 func (q *query) prefetchTables(sources []source, name []byte) {
+	q.prefetchEach(sources, func(seek *query, table *table) { seek.getCursor(table).seek(name, 0) })
+}
+
+// prefetchNames is prefetchTables for the records of names. Of a table that lacks them, it reads only the filter.
+func (q *query) prefetchNames(sources []source, names [][]byte) {
+	q.prefetchEach(sources, func(seek *query, table *table) {
+		for _, name := range names {
+			table.findRecord(seek, name, table.Through)
+		}
+	})
+}
+
+func (q *query) prefetchEach(sources []source, read func(*query, *table)) {
 	if q.archive == nil || q.err != nil {
 		return
 	}
@@ -131,7 +161,7 @@ func (q *query) prefetchTables(sources []source, name []byte) {
 			seeks.Go(func() error {
 				seek := q.store.newQuery(ctx)
 				defer seek.close()
-				seek.getCursor(table).seek(name, 0)
+				read(seek, table)
 				return seek.err
 			})
 		}
@@ -159,6 +189,7 @@ func (q *query) prefetchState(sets []*tableSet, position uint64, name []byte) {
 	if q.archive == nil {
 		return
 	}
+	q.prefetchCatalog(sets, position)
 	var sources []source
 	for _, set := range sets {
 		if name[0] == contentSpace {

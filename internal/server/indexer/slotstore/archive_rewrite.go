@@ -39,9 +39,9 @@ func (s *Store) cancelRewrite() {
 
 // removeReservations abandons every rewrite of the job's slots.
 func (j *archiveJob) removeReservations() {
-	for index := range j.Catalog.Entries {
-		if entry := &j.Catalog.Entries[index]; entry.Kind == checkpoint.Reservation && !entry.Slots.Intersect(j.Slots).IsEmpty() {
-			j.edit.Removed = append(j.edit.Removed, checkpoint.Removal{File: entry.File, Slots: j.Slots})
+	for index := range j.Catalog.Root.Entries {
+		if entry := &j.Catalog.Root.Entries[index]; entry.Kind == checkpoint.Reservation && !entry.Slots.Intersect(j.Slots).IsEmpty() {
+			j.edit.Removed = append(j.edit.Removed, entry.MakeRemoval(j.Slots))
 		}
 	}
 }
@@ -54,7 +54,8 @@ func (j *archiveJob) advanceRewrite() error {
 	if err := j.ctx.Err(); err != nil {
 		return err // a job of an earlier attempt must not replace the current rewrite
 	}
-	isReserved := s.rewrite != nil && s.rewrite.reservation.Slots == j.Slots && slices.Contains(j.Catalog.Entries, s.rewrite.reservation)
+	isReserved := s.rewrite != nil && s.rewrite.reservation.Slots == j.Slots &&
+		slices.Contains(j.Catalog.Root.Entries, s.rewrite.reservation)
 	if !isReserved {
 		s.stopRewrite()
 		s.rewrite = j.startRewrite()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -26,22 +27,19 @@ type Reader struct {
 	checkpoint.Checkpoint
 	Store archive.Store
 	// Snapshot is zero if the state is that of a replay from position 0. The history has every position after it.
-	Snapshot checkpoint.Entry
-	heads    checkpoint.Entry
-	// history is in position order.
-	history     []checkpoint.Entry
+	Snapshot    checkpoint.Entry
+	heads       checkpoint.Entry
+	catalog     *checkpoint.Catalog
 	indexes     *lru.Cache[checkpoint.File, []pageEnd]
 	cachedHeads atomic.Pointer[headList]
 }
 
 // NewReader does no I/O.
 func NewReader(store archive.Store, catalog *checkpoint.Catalog) *Reader {
-	r := &Reader{Checkpoint: catalog.Checkpoint, Store: store}
+	r := &Reader{Checkpoint: catalog.Checkpoint, Store: store, catalog: catalog}
 	r.indexes, _ = lru.New[checkpoint.File, []pageEnd](cachedIndexCount) // fails only for a size below 1
-	for index := range catalog.Entries {
-		switch entry := &catalog.Entries[index]; entry.Kind {
-		case checkpoint.History:
-			r.history = append(r.history, *entry)
+	for index := range catalog.Root.Entries {
+		switch entry := &catalog.Root.Entries[index]; entry.Kind {
 		case checkpoint.ResolverSnapshot:
 			r.Snapshot = *entry
 		case checkpoint.RetainedHeads:
@@ -49,8 +47,20 @@ func NewReader(store archive.Store, catalog *checkpoint.Catalog) *Reader {
 		default:
 		}
 	}
-	slices.SortFunc(r.history, func(left, right checkpoint.Entry) int { return cmp.Compare(left.First, right.First) })
 	return r
+}
+
+// listFiles yields the history files that have a position from first to through, newest first.
+func (r *Reader) listFiles(ctx context.Context, first, through uint64) iter.Seq2[*checkpoint.Entry, error] {
+	selection := checkpoint.Selection{Kinds: checkpoint.NewKindSet(checkpoint.History), First: first, Through: through}
+	return r.Store.ListEntries(ctx, r.catalog, selection)
+}
+
+func (r *Reader) findFile(ctx context.Context, position uint64) (*checkpoint.Entry, error) {
+	for entry, err := range r.listFiles(ctx, position, position) {
+		return entry, err
+	}
+	return nil, cmp.Or(r.checkPosition(position), fmt.Errorf("checkpoint %d lacks position %d", r.Number, position))
 }
 
 // checkPosition returns PositionExpired if the history was collected at position.
@@ -59,7 +69,7 @@ func (r *Reader) checkPosition(position uint64) error {
 }
 
 // ReadBlocks returns the first of the requested blocks, in the order of the request: at least one, and about maxBytes at most.
-// It takes one request to the archive, and one for an index that is not cached.
+// It takes one request to the archive, and one for each index or catalog page that is not cached.
 func (r *Reader) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks, maxBytes int) (selected []block.Encoded, _ error) {
 	if request.IsEmpty() {
 		return nil, nil
@@ -111,11 +121,10 @@ func selectPages(ends []pageEnd, request *protocol.ReadBlocks, maxBytes int) []p
 }
 
 func (r *Reader) loadIndex(ctx context.Context, position uint64) (*checkpoint.Entry, []pageEnd, error) {
-	index := sort.Search(len(r.history), func(index int) bool { return r.history[index].Through >= position })
-	if index == len(r.history) || r.history[index].First > position {
-		return nil, nil, cmp.Or(r.checkPosition(position), fmt.Errorf("checkpoint %d lacks position %d", r.Number, position))
+	entry, err := r.findFile(ctx, position)
+	if err != nil {
+		return nil, nil, err
 	}
-	entry := &r.history[index]
 	if ends, found := r.indexes.Get(entry.File); found {
 		return entry, ends, nil
 	}

@@ -13,8 +13,8 @@ import (
 
 // FindStateFile returns the file of catalog that holds a state.Archived.
 func FindStateFile(catalog *checkpoint.Catalog) (_ checkpoint.File, found bool) {
-	for index := range catalog.Entries {
-		if entry := &catalog.Entries[index]; entry.Kind == checkpoint.SequencerState {
+	for index := range catalog.Root.Entries {
+		if entry := &catalog.Root.Entries[index]; entry.Kind == checkpoint.SequencerState {
 			return entry.File, true
 		}
 	}

@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+)
+
+// cachedPageCount pages take up to 27 MB. They include the newest path of every subtree, which the leader's next edit changes.
+const cachedPageCount = 1024
+
+type pageCache = lru.Cache[checkpoint.File, *checkpoint.Page]
+
+func newPageCache() *pageCache {
+	cache, _ := lru.New[checkpoint.File, *checkpoint.Page](cachedPageCount) // fails only for a size below 1
+	return cache
+}
+
+// ReadCatalog returns the catalog of target. It reads only the root, and nothing if that is the root of known, which may be empty.
+func (s Store) ReadCatalog(ctx context.Context, target checkpoint.Checkpoint, known *checkpoint.Catalog) (*checkpoint.Catalog, error) {
+	catalog := &checkpoint.Catalog{Checkpoint: target}
+	if target.Manifest == known.Manifest {
+		catalog.Root = known.Root
+	} else if target.Manifest != (checkpoint.File{}) {
+		if err := s.ReadValue(ctx, target.Manifest, &catalog.Root); err != nil {
+			return nil, fmt.Errorf("read the manifest of checkpoint %d: %w", target.Number, err)
+		}
+	}
+	return catalog, nil
+}
+
+// readPage returns an immutable page.
+func (s Store) readPage(ctx context.Context, file checkpoint.File) (*checkpoint.Page, error) {
+	if s.pages != nil {
+		if page, isCached := s.pages.Get(file); isCached {
+			return page, nil
+		}
+	}
+	page := new(checkpoint.Page)
+	if err := s.ReadValue(ctx, file, page); err != nil {
+		return nil, fmt.Errorf("read a catalog page of checkpoint %d: %w", file.Attempt, err)
+	}
+	if s.pages != nil {
+		s.pages.Add(file, page)
+	}
+	return page, nil
+}
+
+// listingItem is an entry, or a page that a listing has yet to read.
+type listingItem struct {
+	// The item with the highest rank is next. On a tie pages precede entries, and wider entries narrower ones.
+	rank, width uint64
+	entry       *checkpoint.Entry
+	page        *checkpoint.File
+}
+
+func appendListingItems(items []listingItem, page *checkpoint.Page, selection *checkpoint.Selection) []listingItem {
+	getRank := func(bounds *checkpoint.Selection) uint64 {
+		if selection.OldestFirst {
+			return ^bounds.First
+		}
+		return bounds.Through
+	}
+	for index := range page.Entries {
+		if entry := &page.Entries[index]; selection.Kinds&(1<<entry.Kind) != 0 {
+			if bounds := entry.GetSelection(); selection.Overlaps(&bounds) {
+				items = append(items, listingItem{rank: getRank(&bounds), width: bounds.Through - bounds.First, entry: entry})
+			}
+		}
+	}
+	for index := range page.Children {
+		if child := &page.Children[index]; selection.Overlaps(&child.Selection) {
+			items = append(items, listingItem{rank: getRank(&child.Selection), width: ^uint64(0), page: &child.File})
+		}
+	}
+	slices.SortStableFunc(items, func(a, b listingItem) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.width, b.width)) })
+	return items
+}
+
+// ListEntries yields the entries of catalog that match selection, in its order. They are immutable.
+// It reads a page only when that may have the next entry. fs.ErrNotExist usually means that a later checkpoint has replaced the page.
+func (s Store) ListEntries(
+	ctx context.Context, catalog *checkpoint.Catalog, selection checkpoint.Selection,
+) iter.Seq2[*checkpoint.Entry, error] {
+	return func(yield func(*checkpoint.Entry, error) bool) {
+		for pending := appendListingItems(nil, &catalog.Root, &selection); len(pending) > 0; {
+			next := pending[len(pending)-1]
+			if pending = pending[:len(pending)-1]; next.entry != nil {
+				if !yield(next.entry, nil) {
+					return
+				}
+				continue
+			}
+			page, err := s.readPage(ctx, *next.page)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			pending = appendListingItems(pending, page, &selection)
+		}
+	}
+}
