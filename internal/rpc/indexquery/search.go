@@ -1,0 +1,67 @@
+package indexquery
+
+import (
+	"context"
+	"iter"
+	"strconv"
+	"strings"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/search"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+// SearchEvent is a result or, with IsProgress, only the Path and Line through which the results are complete.
+type SearchEvent struct {
+	protocol.SearchResult
+	IsProgress bool
+}
+
+// SearchFiles yields the results of query at a published position, in the order of their paths and lines.
+func (c *Client) SearchFiles(ctx context.Context, position uint64, query search.Query) iter.Seq2[SearchEvent, error] {
+	// A scan's cursor is a string, and no path has a zero byte.
+	formatCursor := func(path string, line uint64) string { return strconv.FormatUint(line, 10) + "\x00" + path }
+	fetchPage := func(ctx context.Context, destination route, after string, _ uint32) ([]SearchEvent, string, error) {
+		request := protocol.SearchFiles{Slots: destination.slots, Position: position, Query: query}
+		line, path, _ := strings.Cut(after, "\x00")
+		request.StartAfter = path
+		request.StartAfterLine, _ = strconv.ParseUint(line, 10, 64)
+		page, err := callOwner(ctx, c, destination, protocol.SearchFilesCall, &request)
+		if err != nil {
+			return nil, "", err
+		}
+		events := make([]SearchEvent, len(page.Results), len(page.Results)+1)
+		for index := range events {
+			events[index].SearchResult = page.Results[index]
+		}
+		if page.After == "" {
+			return events, "", nil
+		}
+		// Without this event, a cursor that has a result would idle until every other has one.
+		progress := SearchEvent{IsProgress: true}
+		progress.Path, progress.Line = page.After, page.AfterLine
+		return append(events, progress), formatCursor(page.After, page.AfterLine), nil
+	}
+	return scan[SearchEvent]{
+		client: c.WithStartAfter(formatCursor(query.StartAfter, query.StartAfterLine)), fetchPage: fetchPage, isByRange: true,
+		getPath: func(event *SearchEvent) string { return event.Path },
+	}.iterate(ctx)
+}
+
+// splitByRange gives each range of slots its own member, so that a group builds and keeps each filter once.
+func (c *Client) splitByRange(routes []route) (parts []route) {
+	view := c.dialer.Views.Get()
+	for _, whole := range routes {
+		for first := 0; first < cluster.SlotCount; first += protocol.SearchRangeSize {
+			part := route{slots: whole.slots.Intersect(cluster.NewSlotRange(first, first+protocol.SearchRangeSize)), viewVersion: whole.viewVersion}
+			if part.slots.IsEmpty() {
+				continue
+			}
+			if members := part.listMembers(view); len(members) > 0 {
+				part.preferred = members[first/protocol.SearchRangeSize%len(members)]
+			}
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}

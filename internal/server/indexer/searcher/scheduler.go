@@ -1,0 +1,113 @@
+package searcher
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+// journal/search.md has the measurements behind these values.
+const (
+	// While files were written in the last saveWindow, searches get a sustainedShare-th of the processors, after a burst of burstDuration.
+	saveWindow     = time.Second
+	sustainedShare = 16
+	burstDuration  = 2 * time.Second
+	// maxFetchCount pages of each kind wait for the logs or the archive at a time.
+	maxFetchCount = 8
+)
+
+// scheduler keeps searches from delaying other work. They run outside the admission's permits, on at most half of the processors.
+type scheduler struct {
+	processors *semaphore.Weighted
+	// recentFetches is for positions that the index has, so that they never wait behind reads of the archive.
+	recentFetches, oldFetches *semaphore.Weighted
+	progress                  transport.QueueProgress
+	// budget counts microseconds of work.
+	budget        *rate.Limiter
+	lastWriteTime atomic.Int64
+}
+
+func newScheduler() *scheduler {
+	processorCount := runtime.GOMAXPROCS(0)
+	permitCount := max(processorCount/2, 1)
+	return &scheduler{
+		processors:    semaphore.NewWeighted(int64(permitCount)),
+		recentFetches: semaphore.NewWeighted(maxFetchCount), oldFetches: semaphore.NewWeighted(maxFetchCount),
+		budget: rate.NewLimiter(rate.Limit(1e6*processorCount/sustainedShare), permitCount*int(burstDuration.Microseconds())),
+	}
+}
+
+// acquirePermit keeps the caller's timeouts from expiring while the queue advances.
+func (s *scheduler) acquirePermit(ctx context.Context, permits *semaphore.Weighted) error {
+	if permits.TryAcquire(1) {
+		return nil
+	}
+	defer s.progress.ForwardProgress(ctx)()
+	return permits.Acquire(ctx, 1)
+}
+
+// releaseProcessor returns the permit once the budget covers workDuration.
+func (s *scheduler) releaseProcessor(workDuration time.Duration) {
+	var delay time.Duration
+	if now := time.Now(); now.UnixNano()-s.lastWriteTime.Load() < int64(saveWindow) {
+		delay = s.budget.ReserveN(now, min(int(workDuration.Microseconds()), s.budget.Burst())).DelayFrom(now)
+	}
+	if s.progress.RecordProgress(); delay == 0 {
+		s.processors.Release(1)
+	} else {
+		time.AfterFunc(delay, func() { s.processors.Release(1) })
+	}
+}
+
+// permits are those of one page.
+type permits struct {
+	scheduler *scheduler
+	// startTime is zero without a processor.
+	startTime    time.Time
+	workDuration time.Duration
+	// fetches, if not nil, is held until the page ends, which bounds the memory of fetched content.
+	fetches *semaphore.Weighted
+}
+
+func (p *permits) acquireProcessor(ctx context.Context) error {
+	err := p.scheduler.acquirePermit(ctx, p.scheduler.processors)
+	if err == nil {
+		p.startTime = time.Now()
+	}
+	return err
+}
+
+func (p *permits) releaseProcessor() {
+	if !p.startTime.IsZero() {
+		p.scheduler.releaseProcessor(time.Since(p.startTime))
+		p.workDuration, p.startTime = p.getWorkDuration(), time.Time{}
+	}
+}
+
+func (p *permits) getWorkDuration() time.Duration { return p.workDuration + time.Since(p.startTime) }
+
+// runFetch lets another page have the processor during fetch.
+func (p *permits) runFetch(ctx context.Context, fetches *semaphore.Weighted, fetch func() error) error {
+	if p.releaseProcessor(); p.fetches == nil {
+		if err := p.scheduler.acquirePermit(ctx, fetches); err != nil {
+			return err
+		}
+		p.fetches = fetches
+	}
+	if err := fetch(); err != nil {
+		return err
+	}
+	return p.acquireProcessor(ctx)
+}
+
+func (p *permits) releaseAll() {
+	if p.releaseProcessor(); p.fetches != nil {
+		p.fetches.Release(1)
+	}
+}

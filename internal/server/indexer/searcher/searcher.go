@@ -1,0 +1,140 @@
+// Package searcher computes the pages of a search in an indexer's slots. docs/internals/search.md describes it.
+package searcher
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/search"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/server/indexer/searchindex"
+)
+
+const (
+	maxIndexBytes      = 1 << 30
+	compactionInterval = time.Second
+	// A page waits maxLoadWait for a new shard of the index, and then lists the store.
+	maxLoadWait     = 200 * time.Millisecond
+	maxPatternCount = 128
+)
+
+// ErrNotLocal means that a read needs the log servers or the archive.
+var ErrNotLocal = errors.New("the read needs another node")
+
+// Store is the indexer's slots.
+type Store interface {
+	searchindex.Tree
+	// ReadFiles returns the first files with their content: at least one.
+	ReadFiles(context.Context, *protocol.ReadFiles) (*protocol.Files, error)
+	// ListLocalFiles and ReadLocalFiles fail with ErrNotLocal instead of waiting.
+	ListLocalFiles(context.Context, *protocol.ReadTree) (*protocol.TreePage, error)
+	ReadLocalFiles(context.Context, *protocol.ReadFiles) (*protocol.Files, error)
+	GetRetention() *cluster.Retention
+}
+
+// Searcher is safe for concurrent use.
+type Searcher struct {
+	// Index must get every row that the store does, and lose the slots that it drops.
+	*searchindex.Index
+	lifetime  context.Context
+	store     Store
+	scheduler *scheduler
+	// patterns keeps the automata of recent searches between their pages.
+	patterns     *lru.Cache[string, compiledPattern]
+	pageDuration time.Duration
+	pageBytes    int
+
+	// PurgedGeneration is that of the last retention whose removed content the index has no filters of.
+	PurgedGeneration atomic.Uint64
+	// ReadFileCount and ReadByteCount measure the content that was decoded.
+	ReadFileCount, ReadByteCount atomic.Uint64
+}
+
+type compiledPattern struct {
+	*search.Pattern
+	condition searchindex.Condition
+}
+
+// New returns a Searcher whose background work ends with lifetime.
+func New(lifetime context.Context, store Store) *Searcher {
+	patterns, _ := lru.New[string, compiledPattern](maxPatternCount) // fails only for a size below 1
+	s := &Searcher{
+		Index: searchindex.New(store, maxIndexBytes), lifetime: lifetime, store: store, scheduler: newScheduler(), patterns: patterns,
+		pageDuration: 20 * time.Millisecond, pageBytes: protocol.SearchPageBytes,
+	}
+	s.PurgedGeneration.Store(store.GetRetention().PurgeGeneration)
+	return s
+}
+
+// Run maintains the index until ctx ends.
+func (s *Searcher) Run(ctx context.Context) error {
+	for retry.Sleep(ctx, compactionInterval) {
+		if generation := s.store.GetRetention().PurgeGeneration; generation != s.PurgedGeneration.Load() {
+			s.DropSlots(cluster.AllSlots)
+			s.PurgedGeneration.Store(generation)
+		}
+		s.Compact()
+	}
+	return nil
+}
+
+// AppendRows is that of the index. Searches also yield to the saves that it reports.
+func (s *Searcher) AppendRows(slots cluster.SlotSet, after, through uint64, rows []protocol.SlotRow) {
+	if s.Index.AppendRows(slots, after, through, rows); len(rows) > 0 {
+		s.scheduler.lastWriteTime.Store(time.Now().UnixNano())
+	}
+}
+
+func (s *Searcher) compilePattern(query *search.Query) (compiled compiledPattern, err error) {
+	compiled, isCached := s.patterns.Get(query.FormatExpression())
+	if isCached {
+		return compiled, nil
+	}
+	if compiled.Pattern, err = query.CompilePattern(); err == nil {
+		compiled.condition = searchindex.NewCondition(compiled.Pattern)
+		s.patterns.Add(query.FormatExpression(), compiled)
+	}
+	return compiled, err
+}
+
+// SearchPage needs slots that are complete through the request's position. It waits, so a handler must be suspended.
+func (s *Searcher) SearchPage(ctx context.Context, request *protocol.SearchFiles) (_ *protocol.SearchPage, err error) {
+	first := int(request.Slots.GetFirst()) / protocol.SearchRangeSize * protocol.SearchRangeSize
+	if request.Slots.IsEmpty() || !cluster.NewSlotRange(first, first+protocol.SearchRangeSize).ContainsAll(request.Slots) {
+		return nil, apierror.New(apierror.InvalidArgument, "the slots of a search must lie in one range of %d", protocol.SearchRangeSize)
+	}
+	page := &pageBuilder{searcher: s, query: &request.Query, permits: permits{scheduler: s.scheduler}}
+	page.maxBytes = max(s.pageBytes*request.Slots.Len()/protocol.SearchRangeSize, 1)
+	page.selection = searchindex.Selection{Slots: request.Slots, Position: request.Position}
+	if page.selection.Prefix, err = change.NormalizePrefix(request.Prefix); err != nil {
+		return nil, err
+	}
+	page.shard = s.OpenShard(s.lifetime, request.Slots)
+	select {
+	case <-page.shard.Loaded:
+	case <-time.After(maxLoadWait):
+	}
+	defer page.permits.releaseAll()
+	if err := page.permits.acquireProcessor(ctx); err != nil {
+		return nil, err
+	}
+	if page.pattern, err = s.compilePattern(page.query); err != nil {
+		return nil, err
+	}
+	if page.selection.Glob, err = request.CompileGlob(); err != nil {
+		return nil, err
+	}
+	page.selection.Condition = page.pattern.condition
+	if err := page.fillPage(ctx); err != nil {
+		return nil, err
+	}
+	return &page.SearchPage, nil
+}
