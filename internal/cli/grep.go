@@ -12,6 +12,8 @@ import (
 func init() { registerCommand(groupRead, newGrepCommand) }
 
 // As with grep(1), exit code 1 means only that nothing matches, and a failure has another.
+const exitNoMatch, exitSearchError = 1, 2
+
 var errNoMatch = errors.New("no match")
 
 type searchError struct{ error }

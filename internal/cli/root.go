@@ -103,6 +103,9 @@ func Run(arguments []string) int {
 	if err == nil {
 		return 0
 	}
+	if errors.Is(err, errNoMatch) {
+		return exitNoMatch
+	}
 	root.PrintErrln("cutlog:", err)
 	if printed, ok := errors.AsType[*acknowledgedError](err); ok {
 		if err := printed.acknowledge(); err != nil {
@@ -113,6 +116,8 @@ func Run(arguments []string) int {
 	case !isParsed || errors.Is(err, errUsage):
 		root.PrintErrf("Usage: %s\nRun '%s --help' for details.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
+	case errors.As(err, new(searchError)):
+		return exitSearchError
 	case errors.Is(err, errConflict):
 		return exitConflict
 	case errors.Is(err, node.ErrRemoved):

@@ -94,6 +94,21 @@ class ResumptionTest(unittest.TestCase):
             list(self.direct.list_differences(0, position, self.prefix)),
         )
 
+    def test_search_resumes_inside_a_file_at_its_position(self) -> None:
+        paths, lines = [f"{self.prefix}/a+%\udcff", f"{self.prefix}/b"], [f"Later {n}\udcff" for n in range(100)]
+        position = self.agent.save(
+            [Operation("put", path, "\n".join(lines), base_version=0) for path in paths]
+        ).position
+        self.concurrent_operations = [Operation("put", f"{self.prefix}/z", "later", base_version=0)]
+        matches = self.proxied.search_files("later", self.prefix, ignore_case=True)
+        self.assertEqual(
+            [(match.path, match.version, match.line, match.text) for match in matches],
+            [(path, position, index + 1, line) for path in paths for index, line in enumerate(lines)],
+        )
+        self.assertGreater(self.truncation_count, 1)
+        files = self.direct.search_files("r 1", self.prefix, glob="b", fixed=True, files_only=True)
+        self.assertEqual([(match.path, match.line) for match in files], [(paths[1], 0)])
+
     def test_read_tree_resumes_at_its_position(self) -> None:
         expected = list(self.direct.read_tree(self.prefix, self.save_tree()))
         self.assertEqual(len(expected), 120)

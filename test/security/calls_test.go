@@ -38,6 +38,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.ConfirmLeaderOutage, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Node),
 		newCallRule(protocol.ReadTreeCall, auth.Node), newCallRule(protocol.ReadDifferencesCall, auth.Node),
 		newCallRule(protocol.VerifyContentCall, auth.Node), newCallRule(protocol.WaitForTurnCall, auth.Node),
+		newCallRule(protocol.SearchFilesCall, auth.Node),
 	},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),
@@ -46,7 +47,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.GetStatistics, auth.Reader), newCallRule(protocol.ReadSlotChunkCall, auth.Node),
 		newCallRule(protocol.ReadWinnersCall, auth.Node), newCallRule(protocol.WaitForTurnCall, auth.Writer),
 		newCallRule(protocol.ReadPositionsCall, auth.Node), newCallRule(protocol.ReadReceiptsCall, auth.Node),
-		newCallRule(protocol.ReadOutcomesCall, auth.Node),
+		newCallRule(protocol.ReadOutcomesCall, auth.Node), newCallRule(protocol.SearchFilesCall, auth.Reader),
 		newCallRule(protocol.FollowHistoryCall, auth.Reader), newCallRule(protocol.FollowBlocksCall, auth.Node),
 		newCallRule(protocol.ReadBlocksCall, auth.Node), newCallRule(protocol.ReadResolverStateCall, auth.Node),
 		newCallRule(protocol.ReadResolverStatisticsCall, auth.Node),

@@ -84,6 +84,7 @@ var routesByRole = map[cluster.Role][]route{
 		{"GET", "/v1/head", auth.Reader}, {"GET", "/v1/files/a", auth.Reader},
 		{"GET", "/v1/files/a/../b", auth.Reader}, {"GET", "/v1/tree", auth.Reader},
 		{"GET", "/v1/archive", auth.Reader}, {"POST", "/v1/archive", auth.Reader}, {"GET", "/v1/diff?from=0&to=0", auth.Reader},
+		{"GET", "/v1/search?pattern=a", auth.Reader},
 		{"GET", "/v1/history", auth.Reader}, {"GET", "/v1/history/0", auth.Reader},
 		{"GET", "/v1/tags", auth.Reader}, {"GET", "/v1/status", auth.Reader},
 		{"GET", "/v1/agents/own-1/changes/1", auth.Reader}, {"GET", "/v1/agents/own-1", auth.Reader},

@@ -116,7 +116,8 @@ func (q *Query) CompilePattern() (*Pattern, error) {
 	parsed, err := syntax.Parse(q.FormatExpression(), syntax.Perl)
 	if problem, isSyntax := errors.AsType[*syntax.Error](err); isSyntax {
 		return nil, apierror.New(apierror.InvalidArgument,
-			"the pattern is not a valid RE2 expression: %s: %#.256q; escape special characters, or search for fixed text", problem.Code, problem.Expr)
+			"the pattern is not a valid RE2 expression: %s: %#.256q; escape special characters, or search for fixed text",
+			problem.Code, problem.Expr)
 	} else if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (c *Client) selectTarget(destination route) transport.Target {
 		listNodes := func(view *cluster.View) []cluster.NodeID { return append(destination.listMembers(view), gateways...) }
 		return transport.Target{ListNodes: listNodes, Preferred: slices.Max(gateways)}
 	}
-	return transport.Target{ListNodes: destination.listMembers}
+	return transport.Target{ListNodes: destination.listMembers, Preferred: destination.preferred}
 }
 
 // RegisterRelayCalls makes a gateway forward the reads of other gateways. It sends them only to indexers, so none can loop.
@@ -44,6 +44,7 @@ func RegisterRelayCalls(calls *transport.CallServer, dialer *transport.Dialer) {
 	registerRelayCall(calls, dialer, protocol.ReadDifferencesCall, func(request *protocol.ReadDifferences) cluster.SlotSet {
 		return request.Slots
 	})
+	registerRelayCall(calls, dialer, protocol.SearchFilesCall, func(request *protocol.SearchFiles) cluster.SlotSet { return request.Slots })
 	registerRelayCall(calls, dialer, protocol.ReadFilesCall, func(request *protocol.ReadFiles) (slots cluster.SlotSet) {
 		for _, file := range request.Files {
 			slots.Add(cluster.GetPathSlot(file.Path))

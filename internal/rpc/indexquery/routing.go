@@ -16,17 +16,19 @@ var errRedirected = errors.New("the slots have another owner")
 type route struct {
 	slots       cluster.SlotSet
 	viewVersion uint64
+	// preferred, if not 0, is the member to ask first.
+	preferred cluster.NodeID
 }
 
 // planRoutes splits slots by their owners.
 func (c *Client) planRoutes(slots cluster.SlotSet) (routes []route) {
 	view := c.dialer.Views.Get()
 	if slots.Len() == 1 {
-		return []route{{slots, view.Version}}
+		return []route{{slots: slots, viewVersion: view.Version}}
 	}
 	for _, group := range view.ListGroups() {
 		if owned := group.Slots.Intersect(slots); !owned.IsEmpty() {
-			routes = append(routes, route{owned, view.Version})
+			routes = append(routes, route{slots: owned, viewVersion: view.Version})
 		}
 	}
 	return routes

@@ -41,6 +41,8 @@ type scan[T any] struct {
 	// fetchPage returns the elements after a path, and the path through which they are complete, or "" at the end.
 	fetchPage func(ctx context.Context, destination route, after string, pageBytes uint32) ([]T, string, error)
 	getPath   func(*T) string
+	// isByRange has one cursor for each part of splitByRange, from the first page on.
+	isByRange bool
 }
 
 // scanCursor has the rest of the current page of some slots of one group.
@@ -74,8 +76,12 @@ func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T]) *scan
 
 // openCursors requests the first page from each owner of slots.
 func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
-	for _, destination := range s.client.planRoutes(slots) {
-		cursor := &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), after: after}
+	routes := s.client.planRoutes(slots)
+	if s.isByRange {
+		routes = s.client.splitByRange(routes)
+	}
+	for _, destination := range routes {
+		cursor := &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), isContinued: s.isByRange, after: after}
 		cursors = append(cursors, s.startCursor(fetches, cursor))
 	}
 	return cursors
@@ -88,7 +94,7 @@ func (s scan[T]) openSuccessors(fetches prefetcher[T], first *scanCursor[T]) (ac
 		count, acquiredBytes = 1, 0
 	}
 	for remaining := first.slots; count > 0; count-- {
-		part := route{remaining.TakeFirst(remaining.Len() / count), first.viewVersion}
+		part := route{slots: remaining.TakeFirst(remaining.Len() / count), viewVersion: first.viewVersion}
 		successor := &scanCursor[T]{route: part, pageBytes: first.pageBytes, isContinued: true, after: first.after}
 		first.successors, remaining = append(first.successors, s.startCursor(fetches, successor)), remaining.Subtract(part.slots)
 	}
@@ -204,7 +210,8 @@ func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq
 		}
 		return page.Files, page.After, nil
 	}
-	return scan[protocol.StoredFile]{c, fetchPage, func(file *protocol.StoredFile) string { return file.Path }}.iterate(ctx)
+	getPath := func(file *protocol.StoredFile) string { return file.Path }
+	return scan[protocol.StoredFile]{client: c, fetchPage: fetchPage, getPath: getPath}.iterate(ctx)
 }
 
 // ListEntries is ReadTree without content.
@@ -225,5 +232,5 @@ func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix st
 		return page.Differences, page.After, err
 	}
 	getPath := func(difference *change.Difference) string { return difference.Path }
-	return scan[change.Difference]{c, fetchPage, getPath}.iterate(ctx)
+	return scan[change.Difference]{client: c, fetchPage: fetchPage, getPath: getPath}.iterate(ctx)
 }

@@ -40,6 +40,8 @@ type memory struct {
 	rebases, merges tieredBudget
 	// scans is for the pages of streams that merge every group, and pages for those of other streams.
 	scans, pages *budget
+	// searches is for the pages of searches, which may take long.
+	searches *budget
 	// pageShares has a part of pages for each set of slots, so that the streams of a group that is down leave room for others.
 	pageShares sync.Map
 	// tagLists and statusPage are for responses of unknown size.
@@ -48,12 +50,13 @@ type memory struct {
 
 func newMemory(directory string, diskBytes int64) *memory {
 	return &memory{
-		spool:   spool.NewStore(spool.Options{Directory: directory, MemoryBytes: 256 << 20, DiskBytes: diskBytes, Timeout: memoryTimeout}),
-		saves:   tieredBudget{newBudget(128 << 20), newBudget(512 << 20)},
-		loads:   tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
-		rebases: tieredBudget{newBudget(32 << 20), newBudget(128 << 20)},
-		merges:  tieredBudget{newBudget(32 << 20), newBudget(512 << 20)},
-		scans:   newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
+		spool:    spool.NewStore(spool.Options{Directory: directory, MemoryBytes: 256 << 20, DiskBytes: diskBytes, Timeout: memoryTimeout}),
+		saves:    tieredBudget{newBudget(128 << 20), newBudget(512 << 20)},
+		loads:    tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
+		rebases:  tieredBudget{newBudget(32 << 20), newBudget(128 << 20)},
+		merges:   tieredBudget{newBudget(32 << 20), newBudget(512 << 20)},
+		searches: newBudget(192 << 20),
+		scans:    newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
 		// A large buffer gets three quarters of MemoryBytes.
 		overflowSpool: spool.NewStore(spool.Options{Directory: directory, MemoryBytes: maxSaveBodyBytes * 4 / 3, Timeout: memoryTimeout}),
 	}

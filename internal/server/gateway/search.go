@@ -22,7 +22,8 @@ const (
 )
 
 var searchParameters = []string{
-	"pattern", "at", "min_position", "prefix", "glob", "ignore_case", "fixed", "files_only", "limit", "start_after", "start_after_line", "progress",
+	"pattern", "at", "min_position", "prefix", "glob", "ignore_case", "fixed", "files_only", "limit",
+	"start_after", "start_after_line", "progress",
 }
 
 var errLimitReached = errors.New("the limit is reached")
@@ -61,7 +62,9 @@ func (c *call) serveSearch() error {
 		return err
 	}
 	lines, matchCount, flushTime := c.newLineStream(), uint64(0), time.Now()
-	listRemaining := func() iter.Seq2[reader.SearchEvent, error] { return c.reader.SearchEvents(c.request.Context(), position, query) }
+	listRemaining := func() iter.Seq2[reader.SearchEvent, error] {
+		return c.reader.SearchEvents(c.request.Context(), position, query)
+	}
 	err = streamElements(lines.stream, streamMemory{c.searches, searchStreamBytes}, listRemaining, func(event reader.SearchEvent) error {
 		query.StartAfter, query.StartAfterLine = event.Path, event.Line
 		if event.IsProgress {

@@ -262,8 +262,12 @@ func (s lineStream) finish(err error) error {
 	if err != nil {
 		lastLine = map[string]*apierror.Error{"error": apierror.From(err)}
 	}
-	// These fail only if the client is gone.
-	_ = s.encoder.Encode(lastLine)
-	_ = s.flush()
+	s.writeLastLine(lastLine)
 	return nil
+}
+
+func (s lineStream) writeLastLine(line any) {
+	// These fail only if the client is gone.
+	_ = s.encoder.Encode(line)
+	_ = s.flush()
 }

@@ -15,6 +15,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	transport.HandleCall(calls, protocol.ReadFilesCall, auth.Reader, redirectIfNotHeld(reader, reader.readFiles))
 	transport.HandleCall(calls, protocol.ReadTreeCall, auth.Reader, redirectIfNotHeld(reader, reader.readTree))
 	transport.HandleCall(calls, protocol.ReadDifferencesCall, auth.Reader, redirectIfNotHeld(reader, reader.readDifferences))
+	transport.HandleCall(calls, protocol.SearchFilesCall, auth.Reader, redirectIfNotHeld(reader, s.search.searchFiles))
 	transport.HandleCall(calls, protocol.ReadPositionsCall, auth.Node, redirectIfNotHeld(reader, reader.readPositions))
 	transport.HandleCall(calls, protocol.ReadReceiptsCall, auth.Node, redirectIfNotHeld(reader, reader.readReceipts))
 	transport.HandleCall(calls, protocol.ReadWinnersCall, auth.Node, redirectIfNotHeld(reader, reader.readWinners))

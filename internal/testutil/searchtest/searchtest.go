@@ -9,10 +9,13 @@ import (
 
 var (
 	words = []string{
-		"task", "TASK", "ta\u017f\u212a", "read", "Read", "file", "_", "a", "b", "k", "s", "7", "é", "É", "世界", "\ufffd", " ", "(", "@", "`", "\r",
+		"task", "TASK", "ta\u017f\u212a", "read", "Read", "file", "_", "a", "b", "k", "s", "7",
+		"é", "É", "世界", "\ufffd", " ", "(", "@", "`", "\r",
 	}
-	operators = []string{".", `\w`, `\s`, `\d`, `\b`, `\B`, "^", "$", `\A`, `\z`, "[ab]", "[^a]", "[Kk]", `\pL`, "(?s:.)", "(?m:^)", `[\x{fffd}a]`}
-	suffixes  = []string{"?", "*", "+", "{2}", "{0,2}", "{1,3}", "*?"}
+	operators = []string{
+		".", `\w`, `\s`, `\d`, `\b`, `\B`, "^", "$", `\A`, `\z`, "[ab]", "[^a]", "[Kk]", `\pL`, "(?s:.)", "(?m:^)", `[\x{fffd}a]`,
+	}
+	suffixes = []string{"?", "*", "+", "{2}", "{0,2}", "{1,3}", "*?"}
 )
 
 func drawElement(random *rand.Rand, elements []string) string {

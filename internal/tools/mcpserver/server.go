@@ -95,6 +95,10 @@ func Serve(ctx context.Context, dial Dial, agentName string, input io.Reader, ou
 	addTool(server, &mcp.Tool{
 		Name: "list_files", Annotations: readOnly, Description: "List the files under a directory, recursively, with their versions.",
 	}, t.listFiles)
+	addTool(server, &mcp.Tool{
+		Name: "search_files", Annotations: readOnly,
+		Description: "Search the content of all files, like grep. Each match has its file's version, which is the base_version for an edit.",
+	}, t.searchFiles)
 	addTool(server, &mcp.Tool{Name: saveToolName, Description: "Save one atomic change to one or more files, and return its outcome."},
 		t.saveChange)
 	addTool(server, &mcp.Tool{Name: "get_outcome", Annotations: readOnly, Description: "Get the outcome of a saved change."}, t.getOutcome)

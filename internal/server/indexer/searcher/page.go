@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/model/search"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -34,7 +35,7 @@ type pageBuilder struct {
 	shard     *searchindex.Shard
 	permits   permits
 	// fetches depends on whether the index has the position.
-	fetches   *semaphore.Weighted
+	fetches             *semaphore.Weighted
 	byteCount, maxBytes int
 }
 
@@ -44,7 +45,7 @@ func (b *pageBuilder) isFull() bool {
 
 func (b *pageBuilder) fillPage(ctx context.Context) error {
 	after := b.query.StartAfter
-	if b.query.StartAfterLine != 0 && after != "" {
+	if b.query.StartAfterLine != 0 && change.ValidatePath(after) == nil {
 		// This precedes that path. The rare paths in between are skipped below.
 		after = after[:len(after)-1] + string([]byte{after[len(after)-1] - 1, 0xff})
 	}

@@ -52,7 +52,7 @@ type Searcher struct {
 	pageDuration time.Duration
 	pageBytes    int
 
-	// PurgedGeneration is that of the last retention whose removed content the index has no filters of.
+	// PurgedGeneration is that of the last retention that Run has seen. After a purge, the index has no filter of removed content.
 	PurgedGeneration atomic.Uint64
 	// ReadFileCount and ReadByteCount measure the content that was decoded.
 	ReadFileCount, ReadByteCount atomic.Uint64
@@ -70,17 +70,19 @@ func New(lifetime context.Context, store Store) *Searcher {
 		Index: searchindex.New(store, maxIndexBytes), lifetime: lifetime, store: store, scheduler: newScheduler(), patterns: patterns,
 		pageDuration: 20 * time.Millisecond, pageBytes: protocol.SearchPageBytes,
 	}
-	s.PurgedGeneration.Store(store.GetRetention().PurgeGeneration)
+	s.PurgedGeneration.Store(store.GetRetention().Generation)
 	return s
 }
 
 // Run maintains the index until ctx ends.
 func (s *Searcher) Run(ctx context.Context) error {
-	for retry.Sleep(ctx, compactionInterval) {
-		if generation := s.store.GetRetention().PurgeGeneration; generation != s.PurgedGeneration.Load() {
+	for purgeGeneration := s.store.GetRetention().PurgeGeneration; retry.Sleep(ctx, compactionInterval); {
+		retention := s.store.GetRetention()
+		if retention.PurgeGeneration != purgeGeneration {
 			s.DropSlots(cluster.AllSlots)
-			s.PurgedGeneration.Store(generation)
+			purgeGeneration = retention.PurgeGeneration
 		}
+		s.PurgedGeneration.Store(retention.Generation)
 		s.Compact()
 	}
 	return nil

@@ -257,9 +257,11 @@ func (s *Shard) ListCandidates(selection *Selection, after string, maxCount int)
 		after, stop = max(after, selection.Prefix+"/"), btreemap.LT(selection.Prefix+string('/'+1))
 	}
 	for path, newest := range s.files.Ascend(btreemap.GT(after), stop) {
+		if hasOtherSlots && !selection.Slots.Contains(cluster.GetPathSlot(path)) {
+			continue // it must not become through either, because another page may be incomplete there
+		}
 		live := newest.findAt(selection.Position)
-		if live != nil && live.hasText && selection.Condition.admitsFilter(live.filter) && selection.Glob.MatchPath(path) &&
-			(!hasOtherSlots || selection.Slots.Contains(cluster.GetPathSlot(path))) {
+		if live != nil && live.hasText && selection.Condition.admitsFilter(live.filter) && selection.Glob.MatchPath(path) {
 			candidates = append(candidates, Candidate{path, live.position, live.filter != nil})
 		}
 		if visitCount++; visitCount == maxVisitCount || len(candidates) == maxCount {
