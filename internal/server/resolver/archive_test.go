@@ -78,6 +78,7 @@ func (f *archiveFixture) generateChanges(count int) uint64 {
 		f.changes = append(f.changes, f.model.GenerateChange(f.random))
 	}
 	f.publishChanges(f.changes[f.feed.position.Get():])
+	f.evictLogs()
 	return uint64(len(f.changes))
 }
 
@@ -110,7 +111,7 @@ func (f *archiveFixture) commitCheckpoint(position uint64) (isCollected bool) {
 	require.NoError(f, err)
 	reader, err := f.loadReader(f.Context())
 	if require.NoError(f, err); reader.Snapshot.Through > 0 {
-		_, err = downloadState(f.Context(), reader)
+		_, err = downloadState(f.Context(), reader, f.store)
 		require.NoError(f, err)
 	}
 	if oldest := f.environment.Views.Get().Retention.Oldest; result.IsCollected && oldest > 1 {
@@ -183,7 +184,9 @@ func (f *archiveFixture) getCovered() uint64 {
 
 func TestHistoryAgreesWithModelAcrossCheckpointsEvictionAndCollection(t *testing.T) {
 	for seed := range uint64(4) {
-		f := newArchiveFixture(t, store.Options{FS: vfs.NewCrashableMem(), Directory: "/resolver", ChunkBytes: 30 << 10}, seed)
+		f := newArchiveFixture(t, store.Options{
+			FS: vfs.NewCrashableMem(), Directory: "/resolver", ChunkBytes: 30 << 10, LogGenerationLength: int(seed % 2),
+		}, seed)
 		for end := f.generateChanges(2000); end < 6000; f.checkHistory() {
 			switch f.random.IntN(7) {
 			case 0, 1:
@@ -309,7 +312,7 @@ func BenchmarkStartFromCheckpoint(b *testing.B) {
 	reader, err := f.loadReader(b.Context())
 	require.NoError(b, err)
 	for b.Loop() {
-		_, err := downloadState(b.Context(), reader)
+		_, err := downloadState(b.Context(), reader, f.store)
 		require.NoError(b, err)
 	}
 	b.ReportMetric(changeCount, "replayed-changes")

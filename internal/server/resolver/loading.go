@@ -92,7 +92,7 @@ func (r *instance) loadCheckpoint() error {
 	}
 	r.environment.Logger.Info("starting the resolver from a checkpoint",
 		"position", r.feed.position.Get(), "snapshot_position", reader.Snapshot.Through, "checkpoint_position", reader.Head.Position)
-	restored, err := downloadState(r.lifetime, reader)
+	restored, err := downloadState(r.lifetime, reader, r.store)
 	if err == nil {
 		r.loaded = &loadedCheckpoint{store.Base{Head: reader.Head, CutNumber: reader.Cut + 1}, restored}
 		r.stop(errReplaced)
@@ -100,9 +100,9 @@ func (r *instance) loadCheckpoint() error {
 	return err
 }
 
-// downloadState loads a checkpoint's snapshot and replays the history after it. It uses no disk.
-func downloadState(ctx context.Context, reader *archived.Reader) (*pipeline.Pipeline, error) {
-	state, err := downloadSnapshot(ctx, reader)
+// downloadState loads a checkpoint's snapshot and replays the history after it. It uses the disk of local only for the idle logs.
+func downloadState(ctx context.Context, reader *archived.Reader, local *store.Store) (*pipeline.Pipeline, error) {
+	state, err := downloadSnapshot(ctx, reader, local)
 	if err != nil {
 		return nil, fmt.Errorf("read the archived snapshot at position %d: %w", reader.Snapshot.Through, err)
 	}
@@ -114,8 +114,8 @@ func downloadState(ctx context.Context, reader *archived.Reader) (*pipeline.Pipe
 	return restored, err
 }
 
-func downloadSnapshot(ctx context.Context, reader *archived.Reader) (*rule.Resolver, error) {
-	return store.DecodeSnapshot(readerAtFunc(func(buffer []byte, offset int64) error {
+func downloadSnapshot(ctx context.Context, reader *archived.Reader, local *store.Store) (*rule.Resolver, error) {
+	return local.DecodeSnapshot(readerAtFunc(func(buffer []byte, offset int64) error {
 		ctx, cancel := context.WithTimeout(ctx, transport.PageTimeout)
 		defer cancel()
 		return reader.Store.ReadAt(ctx, reader.Snapshot.File, buffer, uint64(offset))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/recent"
@@ -29,7 +30,14 @@ func (r *instance) readOutcomes(ctx context.Context, request *protocol.ReadOutco
 	if position := r.feed.position.Get(); position < request.Through {
 		return nil, fmt.Errorf("the resolver has positions 1 to %d, and not position %d", position, request.Through)
 	}
+	stored, position, err := recent.ReadStoredLogs(r.pipeline.State.Logs, request.Logs)
+	if err == nil {
+		err = r.feed.position.Wait(ctx, position)
+	}
+	if err != nil {
+		return nil, apierror.New(apierror.Unavailable, "the resolver cannot read the agents' logs: %v", err)
+	}
 	r.outcomes.mutex.RLock()
 	defer r.outcomes.mutex.RUnlock()
-	return r.outcomes.table.ReadOutcomes(request), nil
+	return r.outcomes.table.ReadOutcomes(request, stored), nil
 }

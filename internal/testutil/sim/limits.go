@@ -24,6 +24,8 @@ type limits struct {
 	feed               feed.Config
 	recentOutcomeCount uint64
 	feedMessageBytes   int
+	// logGenerationLength also limits the agents of the recent outcomes.
+	logGenerationLength int
 	// These belong to the models of the runners, and are never 0.
 	queuedWriteCount, lookupReceiptCount, recentFeedBytes, blockBytes int
 	callTimeout                                                       time.Duration
@@ -63,6 +65,7 @@ func drawLimits(s *simulation) limits {
 	drawn.logServer.AbandonmentTimeout = drawTimeout(200, 1200)
 	drawn.feed = feed.Config{MinCopyLag: uint64(draw(1, 10)), MaxLiveLag: uint64(draw(0, 3, 20))}
 	drawn.recentOutcomeCount = uint64(draw(0, 1, 8))
+	drawn.logGenerationLength = drawElement(s, []int{0, 1, 1, 2})
 	drawn.queuedWriteCount, drawn.lookupReceiptCount = cmp.Or(draw(1, 4), 256), cmp.Or(draw(2), protocol.MaxReceiptsPerCursor)
 	return drawn
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/resolver/archived"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
+	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 )
@@ -30,11 +32,12 @@ type stateSnapshot struct {
 func (s *stateSnapshot) Code(c *codec.Coder) { codec.Slice(c, &s.parts, (*codec.Coder).String) }
 
 func takeSnapshot(state *rule.Resolver) (taken stateSnapshot) {
-	head, err := state.WriteSnapshot(new(sync.Mutex), func(part []byte) error {
+	writePart := func(part []byte) error {
 		taken.parts = append(taken.parts, string(part))
 		return nil
-	})
-	panicOnError(err)
+	}
+	head, pages, err := state.WriteSnapshot(new(sync.Mutex), writePart)
+	panicOnError(errors.Join(err, pages.Export(writePart)))
 	taken.head = head
 	return taken
 }
@@ -44,11 +47,15 @@ func (s *stateSnapshot) restoreState() *rule.Resolver {
 		return rule.New(rule.Seed{})
 	}
 	readCount := 0
-	state, err := rule.ReadSnapshot(func() ([]byte, error) {
+	readPart := func() ([]byte, error) {
 		readCount++
 		return []byte(s.parts[readCount-1]), nil
-	})
+	}
+	state, err := rule.ReadSnapshot(readPart)
 	panicOnError(err)
+	pages, err := logtable.ImportPages(readPart, createLogFile)
+	panicOnError(err)
+	state.Logs.SetPages(pages)
 	return state
 }
 

@@ -30,6 +30,8 @@ type cutQueue struct {
 	nextNumber       uint64
 	takenPosition    uint64
 	receivedPosition uint64
+	// resolvedPosition is takenPosition as of the start of the last TakeChanges.
+	resolvedPosition uint64
 	// recentCutSize is a decaying maximum of the positions in a cut.
 	recentCutSize uint64
 	lastProgress  time.Duration
@@ -92,22 +94,23 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 		queue.runs, queue.lastProgress = queue.spareRuns, now
 	}
 	for index := range cut.Entries {
-		m.segments.prefetchSegment(cut.Entries[index].Log)
-	}
-	for index := range cut.Entries {
 		entry := &cut.Entries[index]
 		if position += entry.Count; position <= queue.receivedPosition {
 			continue
 		}
 		last := entry.First + entry.Count - 1
-		first, log := last+1-(position-queue.receivedPosition), m.segments.getLog(entry.Log)
+		first := last + 1 - (position - queue.receivedPosition)
+		log, _ := m.findLog(entry.Log)
+		if log == nil { // the pipeline checks the sequence
+			log = m.segments.addLog(entry.Log, first-1)
+		}
 		if first != log.cut+1 || first < entry.First {
 			queue.err = fmt.Errorf("cut %d continues log %d at sequence %d, expected %d", cut.Number, entry.Log, entry.First, log.cut+1)
 			return
 		}
 		state := m.segments.findOrAdd(entry.Segment, entry.Log, entry.Shard, first)
 		state.cut, state.cutHash, state.lastUsed, state.uncutSince = last, entry.Hash, now, now
-		log.cut, log.segment = last, entry.Segment
+		log.cut, log.segment, log.position = last, entry.Segment, position
 		if log.hasWaitingSegment {
 			log.hasWaitingSegment, m.requests.hasUnblocked = false, true
 		}
@@ -127,8 +130,10 @@ func (m *Machine) HasChanges() bool { return len(m.cuts.runs) > 0 && !m.cuts.isB
 
 // TakeChanges appends the next changes to buffer, in position order, until their
 // headers reach maxBytes. A caller that does not take them slows the ordering down.
+// It must have resolved the changes of its earlier calls.
 func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) []Change {
 	queue := &m.cuts
+	queue.resolvedPosition = queue.takenPosition
 	for byteCount := 0; byteCount < maxBytes && m.HasChanges(); {
 		queue.prefetchRuns()
 		next := &queue.runs[0]

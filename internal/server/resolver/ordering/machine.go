@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
+	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 )
 
 // The caller ticks every BusyTickInterval while IsBusy, and every IdleTickInterval otherwise.
@@ -33,8 +34,8 @@ type Cursor struct {
 	Position uint64
 	// CutNumber is the cut that holds Position, or any earlier one, or 0.
 	CutNumber uint64
-	// Sequences, indexed by LogID, holds each log's last sequence at Position.
-	Sequences []uint64
+	// Logs has the resolved changes: those through Position, and later those that the machine has handed out.
+	Logs *logtable.Table
 }
 
 // Config holds the dependencies of a Machine.
@@ -94,11 +95,12 @@ type Machine struct {
 	primaryUntil map[cluster.ShardID]time.Duration
 	intervals    round.Cache
 	nextSweep    time.Duration
+	heldReports  []heldReport
 	// pendingRetirement, unless nil, has overtaken one of its cuts. A repeated request replaces any other that does.
 	pendingRetirement *protocol.RetiredSegments
 }
 
-// New returns a machine that resumes at config.Cursor, and takes over its slice.
+// New returns a machine that resumes at config.Cursor.
 func New(config Config) *Machine {
 	config.HeaderBudgetBytes = cmp.Or(config.HeaderBudgetBytes, defaultHeaderBudgetBytes)
 	config.WindowPositions = cmp.Or(config.WindowPositions, defaultWindowPositions)
@@ -108,7 +110,7 @@ func New(config Config) *Machine {
 		config: config, aggregator: aggregation.New(), probes: map[protocol.Address]standbyProbe{},
 		aggregatedUntil: map[cluster.ShardID]time.Duration{}, primaryUntil: map[cluster.ShardID]time.Duration{},
 		aliveUntil: map[cluster.NodeID]time.Duration{},
-		segments:   newSegmentTable(config.Cursor.Sequences, config.Prepare),
+		segments:   newSegmentTable(config.Prepare),
 		cuts:       newCutQueue(config.Cursor),
 		// Random nonces keep responses to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
@@ -168,6 +170,7 @@ func (m *Machine) Tick(now time.Duration) {
 	if now >= m.nextSweep {
 		m.nextSweep = now + round.Retention/10
 		m.segments.evictIdleSegments(now)
+		m.segments.evictIdleLogs(m.cuts.resolvedPosition)
 		m.segments.detachHeaders()
 	}
 }
@@ -244,11 +247,8 @@ func (m *Machine) handleReport(now time.Duration, from protocol.Address, message
 
 func (m *Machine) addReports(now time.Duration, from protocol.Address, reports []protocol.SegmentReport, isPrimary bool) {
 	for index := range reports {
-		m.segments.prefetchSegment(reports[index].Log)
-	}
-	for index := range reports {
 		report := &reports[index]
-		state := m.segments.findReported(report)
+		state := m.findReported(from, report, isPrimary)
 		if state == nil || state.isRetired {
 			continue
 		}

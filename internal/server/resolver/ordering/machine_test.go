@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 )
 
 func TestHealthyPathNeedsNoTimerAndNoFetch(t *testing.T) {
@@ -23,6 +24,7 @@ func TestHealthyPathNeedsNoTimerAndNoFetch(t *testing.T) {
 	sim.advanceBy(2 * round.Retention)
 	require.False(t, sim.machine.IsBusy())
 	require.Empty(t, sim.machine.segments.byID)
+	require.Empty(t, sim.machine.segments.logs)
 	require.Zero(t, sim.machine.segments.headerBytes)
 }
 
@@ -40,6 +42,8 @@ func TestRandomFaultsNeverChangeTheOrder(t *testing.T) {
 				sim.isConsuming = !sim.isConsuming
 			case draw < 30:
 				sim.isSilent[cluster.NodeID(1+sim.random.IntN(16))] = sim.random.IntN(3) == 0
+			case draw < 50:
+				sim.evictLogs()
 			case draw < 400:
 				sim.save(1 + sim.random.Uint32N(logCount))
 			}
@@ -117,7 +121,8 @@ func TestLargeHeaderIsRequestedOnlyAfterItIsPrepared(t *testing.T) {
 }
 
 func TestCursorThatContradictsTheCutsIsAnError(t *testing.T) {
-	sim := newSimulation(t, 1, Config{Cursor: Cursor{Sequences: []uint64{1: 7}}})
+	sim := newSimulation(t, 1, Config{})
+	sim.config.Cursor.Logs.Put(1, logtable.Log{Sequence: 7})
 	sim.durable[1]++
 	sim.commitCut([]protocol.SegmentTail{{Segment: getSegment(1, 1), Tail: 1}})
 	sim.advanceBy(time.Second)

@@ -93,7 +93,7 @@ func (m *Machine) sendUnsentRequests() {
 		for index, state := range batch {
 			tails[index], state.isUnsent = protocol.SegmentTail{Segment: state.id, Tail: state.requested, Hash: state.requestedHash}, false
 			if !m.segments.isCuttable(state) {
-				m.segments.logs[state.log].hasWaitingSegment = true
+				state.logState.hasWaitingSegment = true
 			}
 		}
 		m.sendToLeader(&protocol.RequestCut{Tails: tails})
@@ -111,7 +111,7 @@ func (m *Machine) repeatRequests(now time.Duration) {
 	m.pruneRequests(now)
 	if requests.hasUnblocked && !requests.isStandby {
 		for _, state := range requests.uncut {
-			if state.id != m.segments.logs[state.log].segment {
+			if state.id != state.logState.segment {
 				requests.markUnsent(state)
 			}
 		}

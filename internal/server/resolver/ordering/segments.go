@@ -8,7 +8,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -37,9 +36,10 @@ func (h recordHeader) detachFromBuffer() recordHeader {
 // segment is what the machine knows about one segment.
 // taken <= held and taken <= cut; held, cut and durable are otherwise independent.
 type segment struct {
-	id    protocol.SegmentID
-	log   protocol.LogID
-	shard cluster.ShardID
+	id       protocol.SegmentID
+	log      protocol.LogID
+	logState *logState
+	shard    cluster.ShardID
 	// taken is the last sequence handed out, and cut the last in a received cut.
 	taken, cut uint64
 	// primaryDurable is the part of durable that did not come from a standby aggregator.
@@ -76,82 +76,39 @@ func (s *segment) getHash(sequence uint64) change.RunningHash {
 	return s.headers[sequence-s.taken-1].hash
 }
 
-type logState struct {
-	// cut is the log's last sequence in a received cut, and segment the one that holds it, if known.
-	cut     uint64
-	segment protocol.SegmentID
-	// hasWaitingSegment means that a later segment waits for this log's cut to reach it.
-	hasWaitingSegment bool
-	// lastAdded is nil or one of the log's segments in byID. It spares the cache misses of that map.
-	lastAdded *segment
-}
-
 // segmentTable holds the recently active segments and their headers.
 type segmentTable struct {
 	byID map[protocol.SegmentID]*segment
 	// list has the same segments, in an order that does not depend on the map's.
 	list        []*segment
-	logs        []logState // indexed by LogID
+	logs        map[protocol.LogID]*logState
 	headerBytes int
 	prepare     func(protocol.SegmentID, uint64, []byte) any
 }
 
-func newSegmentTable(sequences []uint64, prepare func(protocol.SegmentID, uint64, []byte) any) segmentTable {
-	logs := make([]logState, len(sequences))
-	for log, sequence := range sequences {
-		logs[log].cut = sequence
-	}
-	return segmentTable{byID: map[protocol.SegmentID]*segment{}, logs: logs, prepare: prepare}
+func newSegmentTable(prepare func(protocol.SegmentID, uint64, []byte) any) segmentTable {
+	return segmentTable{byID: map[protocol.SegmentID]*segment{}, logs: map[protocol.LogID]*logState{}, prepare: prepare}
 }
 
-func (t *segmentTable) getLog(log protocol.LogID) *logState {
-	if missingCount := int(log) + 1 - len(t.logs); missingCount > 0 {
-		t.logs = append(t.logs, make([]logState, missingCount)...)
-	}
-	return &t.logs[log]
-}
-
-// findSegment returns a segment of log, or nil.
-func (t *segmentTable) findSegment(id protocol.SegmentID, log protocol.LogID) *segment {
-	if state := t.getLog(log).lastAdded; state != nil && state.id == id {
-		return state
-	}
-	return t.byID[id]
-}
-
-func (t *segmentTable) prefetchSegment(log protocol.LogID) { prefetch.Object(t.getLog(log).lastAdded) }
-
-// findOrAdd returns a segment. A new one expects sequence next.
+// findOrAdd returns a segment of a log that the table has. A new one expects sequence next.
 func (t *segmentTable) findOrAdd(id protocol.SegmentID, log protocol.LogID, shard cluster.ShardID, next uint64) *segment {
-	state := t.findSegment(id, log)
+	state := t.byID[id]
 	if state == nil {
-		state = &segment{id: id, log: log, shard: shard, taken: next - 1, cut: next - 1, held: next - 1}
-		t.byID[id], t.logs[log].lastAdded, t.list = state, state, append(t.list, state)
+		state = &segment{id: id, log: log, logState: t.logs[log], shard: shard, taken: next - 1, cut: next - 1, held: next - 1}
+		state.logState.segmentCount++
+		t.byID[id], t.list = state, append(t.list, state)
 	}
 	return state
 }
 
-// findReported returns the segment of a report, or nil if the report is of no use.
-func (t *segmentTable) findReported(report *protocol.SegmentReport) *segment {
-	if state := t.findSegment(report.Segment, report.Log); state != nil {
-		return state
-	}
-	log := t.getLog(report.Log)
-	if report.Segment < log.segment || max(report.Durable+1, report.HeadersFirst+uint64(len(report.Headers))) <= log.cut+1 {
-		return nil
-	}
-	return t.findOrAdd(report.Segment, report.Log, report.Shard, max(report.First, log.cut+1))
-}
-
 // isCuttable reports whether the log's next uncut sequence is this segment's.
 func (t *segmentTable) isCuttable(state *segment) bool {
-	log := &t.logs[state.log]
-	return state.cut == log.cut && !t.isSuperseded(state)
+	return state.cut == state.logState.cut && !t.isSuperseded(state)
 }
 
 // isSuperseded reports whether the log's cut has moved on to a later segment.
 func (t *segmentTable) isSuperseded(state *segment) bool {
-	return state.id < t.logs[state.log].segment
+	return state.id < state.logState.segment
 }
 
 // addHeader keeps header, unless it is known already.
@@ -254,9 +211,7 @@ func (t *segmentTable) evictIdleSegments(now time.Duration) {
 		t.dropHeaders(state)
 		state.isEvicted = true
 		delete(t.byID, state.id)
-		if log := &t.logs[state.log]; log.lastAdded == state {
-			log.lastAdded = nil
-		}
+		state.logState.segmentCount--
 		return true
 	})
 }

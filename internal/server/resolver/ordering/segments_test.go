@@ -12,7 +12,8 @@ import (
 )
 
 func TestDetachedHeadersDoNotRetainTheirReceiveBuffer(t *testing.T) {
-	table := newSegmentTable(nil, nil)
+	table := newSegmentTable(nil)
+	table.addLog(0, 0)
 	state, buffer := table.findOrAdd(1, 0, 1, 1), bytes.Repeat([]byte("0123456789"), 1000)
 	for _, sequence := range []uint64{1, 2, 3, 5} {
 		table.addHeader(state, sequence, buffer[sequence:sequence+1], 0)
@@ -29,11 +30,15 @@ func TestDetachedHeadersDoNotRetainTheirReceiveBuffer(t *testing.T) {
 	}
 }
 
-func TestEvictedSegmentIsNotFoundThroughItsLog(t *testing.T) {
-	table := newSegmentTable(nil, nil)
-	first, second := table.findOrAdd(1, 0, 1, 1), table.findOrAdd(2, 0, 1, 5)
-	require.Same(t, first, table.findSegment(1, 0))
-	require.Same(t, second, table.findSegment(2, 0))
+func TestEvictedSegmentsReleaseTheirLog(t *testing.T) {
+	table := newSegmentTable(nil)
+	table.addLog(0, 0)
+	table.findOrAdd(1, 0, 1, 1)
+	table.findOrAdd(2, 0, 1, 5)
+	table.evictIdleLogs(0)
+	require.Len(t, table.logs, 1)
 	table.evictIdleSegments(round.Retention)
-	require.Nil(t, table.findSegment(2, 0))
+	table.evictIdleLogs(0)
+	require.Empty(t, table.byID)
+	require.Empty(t, table.logs)
 }

@@ -8,11 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 )
 
 // The fake cluster has sequencers 1 to 5, and shards 1 and 2 of log servers 11 to 16.
@@ -62,6 +64,7 @@ type simulation struct {
 	expected      []Change
 	taken         []Change
 	isConsuming   bool
+	isDiskHung    bool
 	headerPadding int
 }
 
@@ -76,6 +79,7 @@ func newSimulation(t *testing.T, seed uint64, config Config) *simulation {
 		T: t, random: rand.New(rand.NewPCG(seed, 0)), isSilent: map[cluster.NodeID]bool{}, leader: 1, term: 1, isConsuming: true,
 	}
 	config.Sender, config.Views, config.Random = sim, cluster.NewViewHolder(view), sim.random
+	config.Cursor.Logs = new(logtable.Table)
 	sim.config, sim.machine = config, New(config)
 	return sim
 }
@@ -264,8 +268,26 @@ func (sim *simulation) advanceTime() {
 	if sim.now%IdleTickInterval == 0 || sim.machine.IsBusy() && sim.now%BusyTickInterval == 0 {
 		sim.machine.Tick(sim.now)
 	}
-	if sim.isConsuming {
+	if !sim.isDiskHung && sim.machine.HasMissingLogs() {
+		sim.config.Cursor.Logs.Load(slices.Values(sim.machine.ListMissingLogs()))
+		sim.machine.ResumeReports(sim.now)
+	}
+	if takenCount := len(sim.taken); sim.isConsuming {
 		sim.taken = sim.machine.TakeChanges(sim.now, sim.taken, 1+sim.random.IntN(2000))
+		sim.resolveChanges(sim.taken[takenCount:])
+	}
+}
+
+func (sim *simulation) resolveChanges(changes []Change) {
+	for _, taken := range changes {
+		sim.config.Cursor.Logs.Put(taken.Log, logtable.Log{Sequence: taken.Sequence, Position: taken.Position})
+	}
+}
+
+// evictLogs moves every log to the disk.
+func (sim *simulation) evictLogs() {
+	for range 2 {
+		require.NoError(sim, sim.config.Cursor.Logs.Evict(0, func() (logtable.File, error) { return vfs.NewMem().Create("logs", "") }))
 	}
 }
 
@@ -287,9 +309,9 @@ func (sim *simulation) requireDrained(timeout time.Duration) {
 // restart replaces the machine with one that has resolved only the first position changes.
 func (sim *simulation) restart(position int) {
 	sim.taken = sim.taken[:position]
-	sim.config.Cursor = Cursor{Position: uint64(position), Sequences: make([]uint64, logCount+1)}
-	for _, taken := range sim.taken {
-		sim.config.Cursor.CutNumber, sim.config.Cursor.Sequences[taken.Log] = taken.CutNumber, taken.Sequence
+	sim.config.Cursor = Cursor{Position: uint64(position), Logs: new(logtable.Table)}
+	if sim.resolveChanges(sim.taken); position > 0 {
+		sim.config.Cursor.CutNumber = sim.taken[position-1].CutNumber
 	}
 	sim.machine = New(sim.config)
 }

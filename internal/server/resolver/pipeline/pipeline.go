@@ -63,12 +63,20 @@ func (j *job) resolveChanges(state *rule.Resolver) {
 	built.Records = slices.Grow(built.Records[:0], len(j.changes))[:len(j.changes)]
 	for index := range j.changes {
 		for ahead := index; index%prefetchedChangeCount == 0 && ahead < min(index+prefetchedChangeCount, len(j.changes)); ahead++ {
-			state.PrefetchLog(j.changes[ahead].Log)
 			state.Prefetch(j.parsed[ahead])
 		}
+		state.Logs.CheckNext(j.changes[index].Log, j.changes[index].Sequence)
 		ResolveRecord(&built.Records[index], state, &j.changes[index], j.parsed[index])
 	}
 	built.Through = state.GetHead()
+}
+
+// publishBlock withholds the block if a log could not be read, because it may then be wrong.
+func (p *Pipeline) publishBlock(resolved *job, publish publishFunc) {
+	if p.State.Logs.GetError() == nil {
+		publish(&resolved.block)
+	}
+	resolved.releaseChanges()
 }
 
 // releaseChanges drops the references to the headers, which alias receive buffers.
@@ -110,7 +118,7 @@ type Pipeline struct {
 // publishFunc takes the blocks in order, one at a time, on any goroutine. It must not keep them.
 type publishFunc = func(*block.Block)
 
-// ResolveChanges returns once publish has had every change.
+// ResolveChanges returns once publish has had every change, or State.Logs has failed.
 func (p *Pipeline) ResolveChanges(changes []ordering.Change, publish publishFunc) {
 	// Waking other processors costs more than they would save on a few blocks.
 	// With two, the other one serves the network, and the stages' cold memory would only add to a backlog.
@@ -135,8 +143,7 @@ func (p *Pipeline) ResolveSerially(blocks [][]ordering.Change, publish publishFu
 	for _, next.changes = range blocks {
 		next.parseChanges(p.State.GetSeed())
 		p.resolveJob(next)
-		publish(&next.block)
-		next.releaseChanges()
+		p.publishBlock(next, publish)
 	}
 }
 
@@ -146,8 +153,7 @@ func (p *Pipeline) resolveInParallel(blocks [][]ordering.Change, publish publish
 	var publisher sync.WaitGroup
 	publisher.Go(func() {
 		for next := range resolved {
-			publish(&next.block)
-			next.releaseChanges()
+			p.publishBlock(next, publish)
 		}
 	})
 	for index, startedCount := 0, 0; index < len(blocks); index++ {
@@ -167,5 +173,5 @@ func (p *Pipeline) resolveInParallel(blocks [][]ordering.Change, publish publish
 
 // MakeCursor returns where the ordering resumes after a history that ends with last.
 func (p *Pipeline) MakeCursor(last block.Bounds) ordering.Cursor {
-	return ordering.Cursor{Position: last.Through.Position, CutNumber: last.CutNumber, Sequences: p.State.ListSequences()}
+	return ordering.Cursor{Position: last.Through.Position, CutNumber: last.CutNumber, Logs: p.State.Logs}
 }

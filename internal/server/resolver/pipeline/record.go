@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
@@ -13,7 +14,7 @@ import (
 func ResolveRecord(r *block.Record, state *rule.Resolver, next *ordering.Change, parsed *rule.Parsed) {
 	result := state.Resolve(next.Log, next.Agent, next.Sequence, parsed)
 	*r = block.Record{
-		Log: next.Log, Agent: state.GetLog(next.Log).Agent, Sequence: next.Sequence, Segment: next.Segment, Shard: next.Shard,
+		Log: next.Log, Agent: result.Agent, Sequence: next.Sequence, Segment: next.Segment, Shard: next.Shard,
 		Status: result.Status, Header: &parsed.Header, TreeDigest: result.TreeDigest, HistoryHash: result.HistoryHash,
 		RecordHash:  next.RecordHash,
 		Modes:       append(r.Modes[:0], result.Modes...),
@@ -23,7 +24,21 @@ func ResolveRecord(r *block.Record, state *rule.Resolver, next *ordering.Change,
 	if result.Status != change.StatusInvalid {
 		r.EncodedHeader = next.Header
 	}
-	for _, conflict := range result.Conflicts {
-		r.Conflicts = append(r.Conflicts, block.Conflict{CompactConflict: conflict, Winner: state.GetLog(conflict.Log).Agent})
+	if len(result.Conflicts) > 1 {
+		loadWinners(state, result.Conflicts)
 	}
+	for _, conflict := range result.Conflicts {
+		r.Conflicts = append(r.Conflicts, block.Conflict{CompactConflict: conflict, Winner: state.Logs.Get(conflict.Log).Agent})
+	}
+}
+
+// loadWinners reads each page of logs once, however many winners it has.
+func loadWinners(state *rule.Resolver, conflicts []rule.Conflict) {
+	state.Logs.Load(func(yield func(protocol.LogID) bool) {
+		for _, conflict := range conflicts {
+			if !yield(conflict.Log) {
+				return
+			}
+		}
+	})
 }

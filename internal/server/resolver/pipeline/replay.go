@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -50,10 +51,11 @@ func DecodePage(blocks []block.Encoded, after uint64) (page replayPage, _ error)
 func (p *Pipeline) ReplayPage(page replayPage, publish publishFunc) error {
 	if p.State.GetHead() == page.after {
 		if p.resolveInParallel(SplitIntoBlocks(nil, page.changes), publish); p.State.GetHead() == page.through {
-			return nil
+			return p.State.Logs.GetError()
 		}
 	}
-	return fmt.Errorf("%w: the blocks do not have the hashes computed for position %d", codec.ErrMalformed, p.State.GetHead().Position)
+	return cmp.Or(p.State.Logs.GetError(),
+		fmt.Errorf("%w: the blocks do not have the hashes computed for position %d", codec.ErrMalformed, p.State.GetHead().Position))
 }
 
 type readBlocksFunc func(context.Context, *protocol.ReadBlocks) ([]block.Encoded, error)

@@ -14,7 +14,7 @@ import (
 func TestOverwrittenConflictsAreAbsentAndNeverThoseOfAnotherChange(t *testing.T) {
 	const pathBytes, changeCount = 4000, 5 * maxConflictBytes / 2 / 4000
 	formatPath := func(position uint64) string { return fmt.Sprintf("%0*d", pathBytes-position%100, position) }
-	table := NewTable(rule.New(rule.Seed{}), 0)
+	table := NewTable(rule.New(rule.Seed{}), 0, 0)
 	var first change.Outcome
 	for position := uint64(1); position <= changeCount; position++ {
 		table.addRecord(&block.Record{

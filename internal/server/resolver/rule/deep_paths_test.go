@@ -74,7 +74,7 @@ func TestOutcomesDoNotDependOnTheDepthOfTheTree(t *testing.T) {
 func TestSnapshotWithoutTheListOfDeepFilesIsRefused(t *testing.T) {
 	parts := writeParts(t, rule.New(rule.Seed{}), func() {})
 	summary := &parts[len(parts)-1]
-	*summary = (*summary)[:len(*summary)-1]
+	*summary = (*summary)[:len(*summary)-2] // the empty lists of deep files and of logs
 	_, err := readParts(parts)
 	require.ErrorIs(t, err, codec.ErrMalformed)
 }

@@ -7,21 +7,13 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 )
 
 // prefetchCount files of a large change are loaded at a time.
 const prefetchCount = 32
-
-// Log is the state of one agent's log after its last published change.
-type Log struct {
-	Agent    string
-	Sequence uint64
-	Position uint64
-	Applied  bool
-}
 
 // The parts of a Result that a block stores.
 type (
@@ -32,6 +24,7 @@ type (
 // Result is the outcome of one change, and the hashes after it.
 type Result struct {
 	change.Head
+	Agent     string
 	Status    change.Status
 	Conflicts []Conflict
 	// Modes has, for an applied change, one element for each operation: the mode that a put stored.
@@ -41,6 +34,8 @@ type Result struct {
 
 // Resolver holds the live state. It is not safe for concurrent use.
 type Resolver struct {
+	// Logs never changes, and any goroutine may use it. Once it has failed, the results are wrong.
+	Logs      *logtable.Table
 	seed      Seed
 	files     fileTable
 	fileCount int
@@ -48,7 +43,6 @@ type Resolver struct {
 	directories map[pathKey]int32
 	deepFiles   *deepPathSet
 	deletions   deletionCache
-	logs        []Log // indexed by LogID
 	result      Result
 
 	// mismatches and fileDeltas follow Parsed.operations, and plans follows Parsed.directories.
@@ -63,37 +57,17 @@ type Resolver struct {
 
 // New returns a resolver at position 0.
 func New(seed Seed) *Resolver {
-	return &Resolver{seed: seed, directories: map[pathKey]int32{}, deepFiles: newDeepPathSet()}
+	return &Resolver{Logs: new(logtable.Table), seed: seed, directories: map[pathKey]int32{}, deepFiles: newDeepPathSet()}
 }
 
 // GetSeed returns the value for Parsed.Seed. It never changes.
 func (r *Resolver) GetSeed() Seed { return r.seed }
-
-// ListSequences returns each log's last sequence, indexed by LogID.
-func (r *Resolver) ListSequences() []uint64 {
-	sequences := make([]uint64, len(r.logs))
-	for log := range r.logs {
-		sequences[log] = r.logs[log].Sequence
-	}
-	return sequences
-}
 
 // GetHead returns the last resolved position and its hashes.
 func (r *Resolver) GetHead() change.Head { return r.result.Head }
 
 // GetFileCount returns the number of live files.
 func (r *Resolver) GetFileCount() int { return r.fileCount }
-
-// ListLogs returns a copy of the state of all logs, indexed by LogID.
-func (r *Resolver) ListLogs() []Log { return slices.Clone(r.logs) }
-
-// GetLog returns the state of a log; the zero value if it has no change yet.
-func (r *Resolver) GetLog(log protocol.LogID) Log {
-	if int(log) >= len(r.logs) {
-		return Log{}
-	}
-	return r.logs[log]
-}
 
 // Prefetch starts to load the state of a change's files. Calling it for a few
 // dozen changes before resolving them lets their cache misses overlap.
@@ -102,9 +76,6 @@ func (r *Resolver) Prefetch(parsed *Parsed) {
 		r.files.prefetch(parsed.operations[index].key)
 	}
 }
-
-// PrefetchLog starts to load the state of a log.
-func (r *Resolver) PrefetchLog(log protocol.LogID) { prefetch.Element(r.logs, int(log)) }
 
 // prefetchAhead starts to load the file of a later one of the remaining operations.
 func (r *Resolver) prefetchAhead(remaining []parsedOperation) {
@@ -119,10 +90,7 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 	if parsed.Seed != r.seed {
 		panic("parsed.Seed is not the resolver's seed")
 	}
-	if missingCount := int(log) + 1 - len(r.logs); missingCount > 0 {
-		r.logs = append(r.logs, make([]Log, missingCount)...)
-	}
-	state, result := &r.logs[log], &r.result
+	state, result := r.Logs.Get(log), &r.result
 	result.Position++
 	result.Conflicts, result.Modes, result.Directories = result.Conflicts[:0], result.Modes[:0], result.Directories[:0]
 	switch {
@@ -134,8 +102,9 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 	default:
 		result.Status = r.resolveOperations(log, sequence, parsed)
 	}
-	*state = Log{cmp.Or(state.Agent, agent), sequence, result.Position, result.Status == change.StatusApplied}
-	result.HistoryHash = change.ExtendHistoryHash(result.HistoryHash, state.Agent, sequence, result.Status, parsed.RequestDigest)
+	result.Agent, state.Applied = cmp.Or(state.Agent, agent), result.Status == change.StatusApplied
+	r.Logs.Put(log, logtable.Log{Agent: result.Agent, Sequence: sequence, Position: result.Position, Applied: state.Applied})
+	result.HistoryHash = change.ExtendHistoryHash(result.HistoryHash, result.Agent, sequence, result.Status, parsed.RequestDigest)
 	return result
 }
 

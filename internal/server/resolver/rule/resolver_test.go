@@ -29,7 +29,7 @@ func TestResolverAgreesWithNaiveModel(t *testing.T) {
 			require.Equal(t, len(model.Trees[next.Position]), state.GetFileCount())
 			require.Len(t, result.Conflicts, len(expected.Conflicts))
 			for index, conflict := range result.Conflicts {
-				actual := conflict.Expand(&parsed.Header, state.GetLog(conflict.Log).Agent)
+				actual := conflict.Expand(&parsed.Header, state.Logs.Get(conflict.Log).Agent)
 				if conflict.Deferred { // the index's tests check these winners
 					actual.Position, actual.Agent = expected.Conflicts[index].Position, expected.Conflicts[index].Agent
 				}
@@ -56,7 +56,7 @@ func parseOperations(operations ...change.Operation) *rule.Parsed {
 }
 
 func resolveOperations(state *rule.Resolver, operations ...change.Operation) *rule.Result {
-	return state.Resolve(1, "agent", state.GetLog(1).Sequence+1, parseOperations(operations...))
+	return state.Resolve(1, "agent", state.Logs.Get(1).Sequence+1, parseOperations(operations...))
 }
 
 func TestCollisionsAreJudgedOnTheResultingTree(t *testing.T) {
@@ -236,7 +236,7 @@ func BenchmarkLargestEdit(b *testing.B) {
 		}
 		parsed := parseOperations(operations...)
 		b.StartTimer()
-		require.Equal(b, change.StatusApplied, state.Resolve(1, "agent", state.GetLog(1).Sequence+1, parsed).Status)
+		require.Equal(b, change.StatusApplied, state.Resolve(1, "agent", state.Logs.Get(1).Sequence+1, parsed).Status)
 	}
 }
 
@@ -255,7 +255,7 @@ func TestLargeChangeAgreesWithNaiveModel(t *testing.T) {
 		require.Equal(t, model.GetHead(expected.Position), result.Head)
 		require.Len(t, result.Conflicts, expectedConflictCount)
 		for index, conflict := range result.Conflicts {
-			require.Equal(t, expected.Conflicts[index], conflict.Expand(&header, state.GetLog(conflict.Log).Agent))
+			require.Equal(t, expected.Conflicts[index], conflict.Expand(&header, state.Logs.Get(conflict.Log).Agent))
 		}
 	}
 	resolveAll(0, func(_ int, path string) change.Operation { return makePut(path, 0, 0) })

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
@@ -26,7 +27,7 @@ func readParts(parts [][]byte) (*rule.Resolver, error) {
 }
 
 func writeParts(t testing.TB, state *rule.Resolver, afterPart func()) (parts [][]byte) {
-	_, err := state.WriteSnapshot(new(sync.Mutex), func(part []byte) error {
+	_, _, err := state.WriteSnapshot(new(sync.Mutex), func(part []byte) error {
 		parts = append(parts, bytes.Clone(part))
 		afterPart()
 		return nil
@@ -68,6 +69,16 @@ func TestSnapshotWithAMissingFileIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "tree digest")
 }
 
+func TestSnapshotOfFormatVersion2KeepsItsLogs(t *testing.T) {
+	parts := writeParts(t, rule.New(rule.Seed{}), func() {})
+	summary := &parts[len(parts)-1]
+	// The four empty lists become those of version 2: the logs 0 and 1, no directory, and no deep file.
+	*summary = append((*summary)[:len(*summary)-4], 2, 0, 0, 0, 0, 1, 'a', 7, 9, 1, 0, 0)
+	state, err := readParts(parts)
+	require.NoError(t, err)
+	require.Equal(t, logtable.Log{Agent: "a", Sequence: 7, Position: 9, Applied: true}, state.Logs.Get(1))
+}
+
 func FuzzReadSnapshot(f *testing.F) {
 	parts := writeParts(f, rule.New(rule.Seed{}), func() {})
 	f.Add(make([]byte, rule.SnapshotBytesPerFile), parts[len(parts)-1])
@@ -90,7 +101,7 @@ func BenchmarkSnapshotOfTwoMillionFiles(b *testing.B) {
 	}
 	b.Run("write", func(b *testing.B) {
 		for b.Loop() {
-			_, err := state.WriteSnapshot(new(sync.Mutex), func([]byte) error { return nil })
+			_, _, err := state.WriteSnapshot(new(sync.Mutex), func([]byte) error { return nil })
 			require.NoError(b, err)
 		}
 	})

@@ -173,7 +173,7 @@ func (m *Machine) takeLookup(source Source) *Lookup {
 	for _, next := range taken {
 		limit := uint32(min(maxLookupOutcomeCount/len(taken), protocol.MaxReceiptsPerCursor))
 		lookup.Cursors = append(lookup.Cursors, protocol.ReceiptCursor{Agent: next.Agent, Next: next.Next, Limit: limit})
-		lookup.Positions = append(lookup.Positions, next.sourcePosition)
+		lookup.Logs, lookup.Positions = append(lookup.Logs, next.Log), append(lookup.Positions, next.sourcePosition)
 	}
 	return lookup
 }
