@@ -127,6 +127,11 @@ func (f *StoredFile) Code(c *codec.Coder) {
 	c.Bool(&f.UsesCached)
 }
 
+// IsRedacted reports whether the chain of f starts with the tombstone of a redaction.
+func (f *StoredFile) IsRedacted() bool {
+	return len(f.Parts) > 0 && f.Parts[0].Encoding == change.EncodingRedacted
+}
+
 // HasContent reports whether f, with the caller's cached content, can be decoded.
 func (f *StoredFile) HasContent() bool { return f.Size == 0 || f.UsesCached || len(f.Parts) > 0 }
 

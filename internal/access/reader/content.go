@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"runtime"
 	"slices"
 	"unicode/utf8"
@@ -77,6 +78,10 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 		if file.Entry = stored[index].Entry; r.omitsContent(&file.Entry) {
 			continue
 		}
+		if err := r.CheckRedaction(&file.Entry); err != nil {
+			releasePermit()
+			return nil, err
+		}
 		if len(stored[index].Parts) > 0 {
 			file.Content, _ = content.DecodeParts(&file.Entry, nil, stored[index].Parts) // queryFiles retries, and reports the error
 		} else if file.Size > 0 {
@@ -101,6 +106,15 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 		file.Content = fetched[index].Content
 	}
 	return files, nil
+}
+
+// CheckRedaction returns ContentRedacted if this process's view has a redaction of entry. That holds whatever a cache,
+// or an indexer with an earlier view, still has. A client's view may be older than an indexer's.
+func (r *Reader) CheckRedaction(entry *change.Entry) error {
+	if entry.Size > 0 && r.dialer.Views.Get().Retention.Redactions.Contains(entry.Path, entry.Version) {
+		return cluster.NewRedactedError(entry.Path, entry.Version)
+	}
+	return nil
 }
 
 // readCached returns nil on a miss. entry comes from the caller, who may have altered it.
@@ -140,7 +154,7 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 			return
 		}
 		defer transport.ReportComputation(ctx, file.Size)()
-		decoded, err := decodeFile(source, cached[index])
+		decoded, err := r.decodeFile(source, cached[index])
 		if decodeErrors[index] = err; err == nil {
 			setContent(file, decoded)
 		}
@@ -151,6 +165,8 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 	for index, cause := range decodeErrors {
 		if cause == nil {
 			continue
+		} else if errors.Is(cause, apierror.ContentRedacted) {
+			return 0, nil, cause
 		}
 		decoded, err := indexquery.RunWithCallTimeout(ctx, r.indexers, func(ctx context.Context) (content.Base, error) {
 			return r.readFromEachMember(ctx, files[index].Entry, cause)
@@ -164,7 +180,10 @@ func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, q
 }
 
 // decodeFile uses cached only if the indexer found that version in the chain of stored. The result's Data belongs to the caller.
-func decodeFile(stored *protocol.StoredFile, cached content.Base) (decoded content.Base, err error) {
+func (r *Reader) decodeFile(stored *protocol.StoredFile, cached content.Base) (decoded content.Base, err error) {
+	if stored.IsRedacted() || r.CheckRedaction(&stored.Entry) != nil {
+		return decoded, cluster.NewRedactedError(stored.Path, stored.Version)
+	}
 	if !stored.UsesCached {
 		cached = content.Base{}
 	}
@@ -211,8 +230,8 @@ func (r *Reader) readFromMember(ctx context.Context, member cluster.NodeID, entr
 	if err != nil {
 		return content.Base{}, err
 	}
-	decoded, err := decodeFile(&protocol.StoredFile{Entry: entry, Parts: stored[0].Parts}, content.Base{})
-	if err != nil {
+	decoded, err := r.decodeFile(&protocol.StoredFile{Entry: entry, Parts: stored[0].Parts}, content.Base{})
+	if err != nil && !errors.Is(err, apierror.ContentRedacted) {
 		request := &protocol.VerifyContent{Path: entry.Path, Version: entry.Version}
 		if _, err := transport.CallNode(ctx, r.dialer, member, protocol.VerifyContentCall, request); apierror.IsUnreadable(err) {
 			return content.Base{}, err

@@ -141,6 +141,6 @@ func (r *Reader) ReadChangeFile(ctx context.Context, position uint64, path strin
 	if err != nil {
 		return File{}, err
 	}
-	data, err := r.ReadContent(ctx, entry)
+	data, err := r.WithoutCache().ReadContent(ctx, entry) // a cache cannot know of a redaction
 	return File{entry, data}, err
 }

@@ -17,7 +17,7 @@ const (
 	causeUnknownBase = "its base is not a stored version that was applied"
 	causeUnmergeable = "both changes edited it, and it is binary, has the attribute -merge, or is not a regular file"
 	causeOverlap     = "both changes edited the same or adjacent lines"
-	causeUndecodable = "one of its versions does not decode"
+	causeUndecodable = "one of its versions does not decode, or was lost or redacted"
 	causeTooLarge    = "both changes edited it, and the merge exceeds a gateway's memory limit"
 )
 

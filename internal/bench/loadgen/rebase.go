@@ -127,7 +127,7 @@ func (r *rebaser) checkEdits(ctx context.Context) {
 				defer r.mutex.Unlock()
 				r.violations = append(r.violations, *violation)
 			}
-			if errors.Is(err, apierror.PositionExpired) || errors.Is(err, apierror.SequenceExpired) {
+			if errors.Is(err, apierror.PositionExpired) || errors.Is(err, apierror.SequenceExpired) || errors.Is(err, apierror.ContentRedacted) {
 				return nil
 			}
 			return err

@@ -110,6 +110,9 @@ func (d *ChainDecoder) VerifyContent(entry *change.Entry) error {
 	return nil
 }
 
+// GetContent returns the unverified content after the parts so far. It is valid until the next call.
+func (d *ChainDecoder) GetContent() []byte { return d.data }
+
 // EncodeWholeCopy returns one part that replaces all the parts so far.
 func (d *ChainDecoder) EncodeWholeCopy() Part {
 	stored, encoding := appendWholeFile(d.spare[:0], d.data)

@@ -83,6 +83,9 @@ func (c *call) sendSharedContent(entry change.Entry, entityTag string) error {
 
 // openContent returns the spool's copy of a file. That is verified before its first byte is sent, so it is loaded whole.
 func (c *call) openContent(entry change.Entry) (*spool.Reader, error) {
+	if err := c.reader.CheckRedaction(&entry); err != nil {
+		return nil, err // an earlier response may still hold the content in the spool
+	}
 	// A writer may declare any hash, so only the version identifies the content.
 	key, size := change.Entry{Path: entry.Path, Version: entry.Version, SHA256: entry.SHA256}, int64(min(entry.Size, change.MaxFileBytes))
 	return c.openSharedFile(key, size, func(ctx context.Context) ([]byte, error) {

@@ -31,8 +31,15 @@ type collector struct {
 // collectTables does a bounded part of the collection. It reports whether slots have nothing expired after the job's edit.
 func (j *archiveJob) collectTables(slots cluster.SlotSet) (isCollected bool, _ error) {
 	// Step 1 sees only the previous checkpoint, so that must have every put that was published before the collection began.
-	if j.Retention.Oldest <= 1 || j.Previous.RetentionGeneration < j.Retention.Generation {
-		return j.Retention.Oldest <= 1, nil
+	// The same holds for a redaction.
+	if j.Previous.RetentionGeneration < j.Retention.Generation {
+		return false, nil
+	}
+	if isDone, err := j.redactTables(); !isDone || err != nil {
+		return false, err
+	}
+	if j.Retention.Oldest <= 1 || j.Previous.CollectedGeneration >= j.Retention.GetExpiryGeneration() {
+		return true, nil
 	}
 	isCollected = true
 	for !slots.IsEmpty() {
@@ -60,7 +67,7 @@ func (c *collector) listOldTables(kind tableKind) tableList {
 }
 
 func (c *collector) isCollected(t *table) bool {
-	return t.generation == c.retention.Generation && t.Through < c.retention.Oldest
+	return t.generation == c.retention.GetExpiryGeneration() && t.Through < c.retention.Oldest
 }
 
 func (c *collector) runStep() (isDone bool, _ error) {
@@ -95,7 +102,7 @@ func (c *collector) uploadLayer(kind tableKind, positions positionRange, records
 	count := len(c.job.edit.Added)
 	err := c.job.uploadTable(c.compaction, kind, positions, records)
 	if len(c.job.edit.Added) > count {
-		c.job.edit.Added[count].Generation = c.retention.Generation
+		c.job.edit.Added[count].Generation = c.retention.GetExpiryGeneration()
 	}
 	return err
 }
@@ -127,7 +134,7 @@ type putID struct {
 // flattenDependents is step 1.
 func (c *collector) flattenDependents() (isDone bool, _ error) {
 	for _, layer := range c.job.view.listTables(c.set.slots, contentLayer) {
-		if layer.Through < c.retention.Oldest || layer.generation == c.retention.Generation {
+		if layer.Through < c.retention.Oldest || layer.generation == c.retention.GetExpiryGeneration() {
 			continue
 		}
 		if c.job.remainingBytes <= 0 {

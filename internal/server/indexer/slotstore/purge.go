@@ -12,7 +12,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 )
 
-var errUnpurgedCopy = errors.New("the peer has not yet removed the collected data")
+var (
+	errUnpurgedCopy     = errors.New("the peer has not yet removed the collected data")
+	errPartitionChanged = errors.New("the partition was replaced")
+)
 
 // GetPurgedGeneration returns that of the last retention whose expired data no file of the store holds.
 func (s *Store) GetPurgedGeneration() uint64 { return s.purgedGeneration.Load() }
@@ -24,7 +27,7 @@ func (s *Store) getCollectedGeneration() uint64 {
 	return s.options.Archive.GetCheckpoint().CollectedGeneration
 }
 
-// purgeExpired removes the expired data from the disk once the archive has the rest. No compaction may run meanwhile.
+// purgeExpired removes the expired and the redacted data from the disk once the archive has the rest. No compaction may run meanwhile.
 func (s *Store) purgeExpired(pacer *pacer) (err error) {
 	retention := s.getRetention()
 	if retention.Generation == 0 || retention.Generation != s.getCollectedGeneration() {
@@ -46,6 +49,7 @@ func (s *Store) purgeExpired(pacer *pacer) (err error) {
 	if !hasTable && err == nil {
 		if err = disk.SyncDirectory(s.files.fs, s.files.path); err == nil {
 			s.cancelRewrite() // one from before the collection would upload expired data
+			s.files.archiveCache.clear()
 			s.purgedGeneration.Store(retention.Generation)
 		}
 	}
@@ -98,13 +102,18 @@ func (s *Store) purgePartition(pacer *pacer, id cluster.Slot, retention *cluster
 	if err := s.flushPartition(pacer, p); err != nil {
 		return err
 	}
+	if err := s.redactPartition(pacer, id, p, retention.Redactions); errors.Is(err, errPartitionChanged) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	q := s.newQuery(pacer.ctx)
 	defer q.close()
 	set, _ := q.acquireSlot(id, 0)
 	if set == nil || set.partition != p || set.flushedHead.Position < retention.Oldest {
 		return nil
 	}
-	if c := (&compaction{q, pacer, set}); retention.Oldest > 1 {
+	if c := (&compaction{q, pacer, set}); retention.Oldest > 1 && set.purgedGeneration < retention.GetExpiryGeneration() {
 		if err := cmp.Or(c.purgeContent(retention.Oldest), c.purgeRows(retention.Oldest-1)); err != nil {
 			return err
 		}
@@ -174,4 +183,10 @@ func (c *compaction) listPurgedContent(position, oldest uint64) iter.Seq[*record
 			}
 		}
 	}
+}
+
+func (c *archiveCache) clear() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.items.Purge()
 }
