@@ -23,12 +23,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
-const maxSpoolDiskBytes = 16 << 30
+const spoolBytes = 16 << 30
 
 // A pause of the gateway also causes this timeout, and the body may be a retry of a change that exists.
 func TestBodyTimeoutIsNotARefusal(t *testing.T) {
 	request := httptest.NewRequest(http.MethodPut, "/", iotest.ErrReader(os.ErrDeadlineExceeded))
-	_, err := newMemory(t.TempDir(), maxSpoolDiskBytes).readBody(httptest.NewRecorder(), request, maxSaveBodyBytes, tieredBudget{}, 1)
+	_, err := newMemory(t.TempDir(), spoolBytes).readBody(httptest.NewRecorder(), request, maxSaveBodyBytes, tieredBudget{}, 1)
 	require.ErrorIs(t, err, apierror.Unavailable)
 }
 
@@ -43,7 +43,7 @@ func readTestBody(t *testing.T, m *memory, data []byte, declaredSize int) (*requ
 func TestBodiesOfEverySizeReturnTheirBudget(t *testing.T) {
 	data := make([]byte, maxMediumBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
-	m := newMemory(t.TempDir(), maxSpoolDiskBytes)
+	m := newMemory(t.TempDir(), spoolBytes)
 	for _, size := range []int{0, chunkBytes / 2, chunkBytes - 1, chunkBytes, chunkBytes + 1, 1<<20 - 1, 1 << 20, len(data)} {
 		for _, declaredSize := range []int{size, -1} {
 			body, err := readTestBody(t, m, data[:size], declaredSize)
@@ -59,7 +59,7 @@ func TestBodiesOfEverySizeReturnTheirBudget(t *testing.T) {
 }
 
 func TestExhaustedBudgetDelaysOnlyItsOwnClass(t *testing.T) {
-	m, data := newMemory(t.TempDir(), maxSpoolDiskBytes), make([]byte, maxMediumBytes)
+	m, data := newMemory(t.TempDir(), spoolBytes), make([]byte, maxMediumBytes)
 	_, err := m.saves.reserve(t.Context(), 2*maxSaveBodyBytes)
 	require.NoError(t, err)
 	_, err = readTestBody(t, m, data, len(data))
@@ -95,7 +95,7 @@ func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
 		uploadCount, minSuccessCount int32
 	}{{80 << 20, 80 << 20, 4, 4}, {210 << 20, 210 << 20, 2, 2}, {80 << 20, -1, 4, 4}, {80 << 20, -1, 6, 1}} {
 		clocktest.Run(t, func(t *testing.T) {
-			m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk"), maxSpoolDiskBytes), time.Now()
+			m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk"), spoolBytes), time.Now()
 			var uploads sync.WaitGroup
 			var successCount atomic.Int32
 			for range testCase.uploadCount {
@@ -121,7 +121,7 @@ func TestUploadsThatExceedTheSpoolDoNotWaitForEachOther(t *testing.T) {
 
 func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		m, stalled := newMemory(filepath.Join(t.TempDir(), "no-disk"), maxSpoolDiskBytes), make(chan error, 1)
+		m, stalled := newMemory(filepath.Join(t.TempDir(), "no-disk"), spoolBytes), make(chan error, 1)
 		go func() { stalled <- uploadBody(t, m, 1, 190<<20, time.Hour) }()
 		synctest.Wait()
 		require.NoError(t, uploadBody(t, m, 8<<20, 8<<20, 0))
@@ -132,7 +132,7 @@ func TestStalledUploadDoesNotKeepTheSpaceThatItDeclared(t *testing.T) {
 
 func TestStalledUploadsHoldOnlyTheBytesThatArrived(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
-		m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk"), maxSpoolDiskBytes), time.Now()
+		m, startTime := newMemory(filepath.Join(t.TempDir(), "no-disk"), spoolBytes), time.Now()
 		var uploads sync.WaitGroup
 		defer uploads.Wait()
 		for range 130 {
@@ -147,7 +147,7 @@ func TestStalledUploadsHoldOnlyTheBytesThatArrived(t *testing.T) {
 
 func TestBodyThatExceedsTheSpoolNeedsNoDisk(t *testing.T) {
 	const size = 193 << 20
-	m := newMemory(filepath.Join(t.TempDir(), "no-disk"), maxSpoolDiskBytes)
+	m := newMemory(filepath.Join(t.TempDir(), "no-disk"), spoolBytes)
 	for _, declaredSize := range []int64{size, -1} {
 		require.NoError(t, uploadBody(t, m, size, declaredSize, 0))
 	}

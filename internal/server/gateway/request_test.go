@@ -17,7 +17,7 @@ func TestJSONBodiesAreDecodedExactlyOrRefused(t *testing.T) {
 			Paths []string `json:"paths"`
 		}
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(text))
-		_, err := newMemory(t.TempDir(), maxSpoolDiskBytes).readJSON(httptest.NewRecorder(), request, 100, &body)
+		_, err := newMemory(t.TempDir(), spoolBytes).readJSON(httptest.NewRecorder(), request, 100, &body)
 		return body.Paths, err
 	}
 	for _, text := range []string{`{"paths":["a\udce9"]}`, "{\"paths\":[\"a\xe9\"]}", `{"paths":["a"],"paths":["b"]}`, `{"paths":[]} 1`} {

@@ -24,7 +24,7 @@ const loadTimeout = time.Second + reader.QueryGrace
 // newItemLoader returns a function whose loads each take the whole budget.
 func newItemLoader(t *testing.T) func(key int, fetch fetchFunc) error {
 	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
-	c := &call{service: &service{memory: newMemory(t.TempDir(), maxSpoolDiskBytes)}, request: request, timeout: loadTimeout - reader.QueryGrace}
+	c := &call{service: &service{memory: newMemory(t.TempDir(), spoolBytes)}, request: request, timeout: loadTimeout - reader.QueryGrace}
 	return func(key int, fetch fetchFunc) error {
 		item, err := c.openSharedItem(key, 1, c.loads.large.capacity, fetch)
 		if err == nil {
@@ -91,7 +91,7 @@ func TestLoadInAnOutageReleasesItsReservation(t *testing.T) {
 func TestAbandonedLoadServesItsRetryButYieldsToOthers(t *testing.T) {
 	for nextKey, expectedDuration := range map[int]time.Duration{1: time.Minute, 2: time.Second + time.Minute} {
 		clocktest.Run(t, func(t *testing.T) {
-			s, startTime := &service{memory: newMemory(t.TempDir(), maxSpoolDiskBytes)}, time.Now()
+			s, startTime := &service{memory: newMemory(t.TempDir(), spoolBytes)}, time.Now()
 			loadFile := func(key int, clientTimeout time.Duration) error {
 				ctx, cancel := context.WithTimeout(t.Context(), clientTimeout)
 				defer cancel()

@@ -64,7 +64,7 @@ func TestStreamThatGivesUpItsMemoryResumesExactly(t *testing.T) {
 	} {
 		t.Run(requestLine, func(t *testing.T) {
 			t.Parallel()
-			s := &service{memory: newMemory(t.TempDir(), maxSpoolDiskBytes), scheduler: newScheduler(), views: dialer.Views, reader: reader.New(dialer)}
+			s := &service{memory: newMemory(t.TempDir(), spoolBytes), scheduler: newScheduler(), views: dialer.Views, reader: reader.New(dialer)}
 			s.hub = fanout.NewHub(s.reader, followWindowBytes)
 			mux := http.NewServeMux()
 			for _, route := range routes {
