@@ -22,6 +22,7 @@ type Controller struct {
 
 	Archiver *Archiver
 	trimmer  trimmer
+	pressure diskPressure
 }
 
 // NewController returns a controller that is idle until the view has an archive. It calls stopSequencer with ErrBehindArchive.
@@ -32,6 +33,7 @@ func NewController(current *controller.Term, startTask TaskStarter, stopSequence
 // Tick advances the checkpoints and the trimming.
 func (c *Controller) Tick() {
 	if a := c.GetArchiver(); a != nil {
+		c.pressure.advanceNextAttempt(a)
 		a.tick()
 		c.trimmer.startTrimming(a.attempt)
 	}
