@@ -15,6 +15,9 @@ func (m *MemoryStorage) SaveFloors(floors *logstore.Floors) {
 	}
 }
 
+// DiscardFloors deletes the stored floors, as a restore from copies does.
+func (m *MemoryStorage) DiscardFloors() { m.floors, m.purgedGeneration = new(logstore.Floors), 0 }
+
 // GetFloors implements Storage and RecordReader.
 func (m *MemoryStorage) GetFloors() *logstore.Floors { return m.floors }
 

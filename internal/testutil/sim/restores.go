@@ -47,6 +47,10 @@ func (p *process) restartOnImage(image diskImage) {
 func (image diskImage) beginRestore(historyID string) diskImage {
 	image.witness.HistoryID, image.witness.Origin = historyID, protocol.OriginRestored
 	image.view = image.view.MakePendingView(historyID)
+	if copied, isLogServer := cloneStorage(image.storage).(logStorage); isLogServer {
+		copied.DiscardFloors()
+		image.storage = copied
+	}
 	return image
 }
 
@@ -159,13 +163,8 @@ func (s *simulation) computeRestoredHead(backup map[*process]diskImage, checkpoi
 			if !isLogServer {
 				return false
 			}
-			isReadable := func(sequence uint64) bool {
-				_, err := copied.ReadRecord(published.Segment, sequence)
-				return err == nil
-			}
-			// A log server reports a record below its floor only if the segment's tail is at or above that floor.
-			floor := copied.GetFloors().FindFloor(published.Segment).Last
-			return isReadable(published.Sequence) && (published.Sequence >= floor || isReadable(floor) || isReadable(floor+1))
+			_, err := copied.ReadRecord(published.Segment, published.Sequence)
+			return err == nil
 		})
 	})
 	if heldCount < 0 {

@@ -69,7 +69,8 @@ func (s *Store) copyUncoveredRecords(file *logFile, path string) (*fileTable, er
 	if err != nil {
 		return nil, err
 	} else if isIncomplete {
-		return nil, fmt.Errorf("log file %s has unreadable blocks, which may hold records that no checkpoint covers", file.getName())
+		return nil, fmt.Errorf("log file %s has unreadable blocks; it stays until a checkpoint covers every segment from before "+
+			"the first start of this server after the file was written", file.getName())
 	}
 	output, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {

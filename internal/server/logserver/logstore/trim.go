@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // applyFloors stores the offered floors and deletes what is due. It runs on the writer of the index.
@@ -35,7 +37,7 @@ func (s *Store) isShortOfSpace() bool {
 }
 
 // trimFiles deletes the finished files that the floors cover, oldest first, while shouldContinue is true.
-func (s *Store) trimFiles(ctx context.Context, shouldContinue func() bool) error {
+func (s *Store) trimFiles(ctx context.Context, shouldContinue func() bool) (firstError error) {
 	floors := s.GetFloors()
 	for _, file := range s.listFinishedFiles() {
 		if file.uncoveredAt == floors.Checkpoint {
@@ -44,20 +46,20 @@ func (s *Store) trimFiles(ctx context.Context, shouldContinue func() bool) error
 		if ctx.Err() != nil || !shouldContinue() {
 			break
 		}
-		if summary, isIncomplete, err := s.loadSummary(file); err != nil {
-			return err
-		} else if isIncomplete || !summary.isCoveredBy(floors) {
+		summary, isIncomplete, err := s.loadSummary(file)
+		if err == nil && (isIncomplete || !summary.isCoveredBy(floors)) {
 			file.uncoveredAt = floors.Checkpoint
-		} else if err := s.deleteFile(file); err != nil {
-			return err
+		} else if err == nil {
+			err = s.deleteFile(file)
 		}
+		firstError = cmp.Or(firstError, err) // one bad file must not keep the later ones
 	}
 	for ; len(s.deletedFiles) > 0 && s.canWriteIndex(); s.deletedFiles = s.deletedFiles[1:] {
 		if err := s.index.removeFile(s.deletedFiles[0], floors); err != nil {
 			return err
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(firstError, ctx.Err())
 }
 
 func (s *Store) canWriteIndex() bool {
@@ -73,19 +75,29 @@ func (s *Store) listFinishedFiles() []*logFile {
 	})
 }
 
-// loadSummary requires a finished file. isIncomplete means that a read error may hide records that the summary lacks.
+// SetLastInheritedSegment takes the highest segment of which an earlier boot may have written a record.
+func (s *Store) SetLastInheritedSegment(id protocol.SegmentID) { s.lastInheritedSegment.Store(&id) }
+
+// mayHideUncovered is false if the floors cover every record that file can hold, whether or not it is readable.
+func (s *Store) mayHideUncovered(file *logFile) bool {
+	last := s.lastInheritedSegment.Load()
+	return last == nil || file.number > s.lastInheritedFile || s.GetFloors().SkipWholeSegments(0) < *last
+}
+
+// loadSummary requires a finished file. isIncomplete means that a read error may hide uncovered records, which the summary lacks.
 func (s *Store) loadSummary(file *logFile) (_ fileSummary, isIncomplete bool, _ error) {
 	_, tables := s.listFiles()
+	mayHide := s.mayHideUncovered(file)
 	if index := slices.IndexFunc(tables, file.hasTable); index >= 0 {
-		return tables[index].buildSummary(), tables[index].isIncomplete, nil
+		return tables[index].buildSummary(), mayHide && tables[index].isIncomplete, nil
 	}
 	if summary, err := s.index.readSummary(file.number); !errors.Is(err, pebble.ErrNotFound) {
 		unreadable, listErr := s.index.listUnreadableFiles()
-		return summary, slices.Contains(unreadable, file.number), errors.Join(err, listErr)
+		return summary, mayHide && slices.Contains(unreadable, file.number), errors.Join(err, listErr)
 	}
 	// An earlier release indexed the file, or it was empty and is gone.
 	result, err := s.scanStoredFile(file)
-	if err != nil || result.readError != nil {
+	if err != nil || mayHide && result.readError != nil {
 		return nil, !errors.Is(result.readError, fs.ErrNotExist), err
 	}
 	table := newFileTable(&logFile{fileID: file.fileID})
