@@ -112,7 +112,7 @@ def describe_run(label: str, report: Report, baseline: Report) -> str:
 def measure_latency(options: argparse.Namespace) -> Iterator[str]:
     file_count = round(CAMPAIGN_FILE_COUNT * options.scale)
     with ExitStack() as stack:
-        baseline = Cluster(options, stack, ["--archive", ""], file_count).run_bench(options.seconds)
+        baseline = Cluster(options, stack, ["--archive", "none"], file_count).run_bench(options.seconds)
     yield describe_run("without an archive", baseline, baseline)
     with ExitStack() as stack:
         cluster = Cluster(options, stack, [], file_count)

@@ -40,18 +40,22 @@ func summarizeResponse(t *testing.T, url string) string {
 	return fmt.Sprintf("%s %s %.12x", header.Get("Cutlog-Version"), header.Get("Cutlog-Mode"), sha256.Sum256(data))
 }
 
+func readReleasedResponses(t *testing.T, c *testcluster.Cluster) map[string]string {
+	text, err := os.ReadFile(filepath.Join(c.Directory, responsesFile))
+	require.NoError(t, err)
+	var expected map[string]string
+	require.NoError(t, json.Unmarshal(text, &expected))
+	require.Greater(t, len(expected), 4*editCount)
+	return expected
+}
+
 func TestReleasedDataGivesTheSameResponses(t *testing.T) {
 	testcluster.MarkAsSmokeTest(t)
 	for commit, recorded := range releases {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			c, ctx := testcluster.StartFromArchive(t, formatArchivePath(commit)), testcluster.NewContext(t)
-			text, err := os.ReadFile(filepath.Join(c.Directory, responsesFile))
-			require.NoError(t, err)
-			var expected map[string]string
-			require.NoError(t, json.Unmarshal(text, &expected))
-			require.Greater(t, len(expected), 4*editCount)
-			for route, summary := range expected {
+			for route, summary := range readReleasedResponses(t, c) {
 				require.Equal(t, summary, summarizeResponse(t, c.Servers[0]+route), route)
 			}
 
@@ -68,7 +72,7 @@ func TestReleasedDataGivesTheSameResponses(t *testing.T) {
 
 			_, receipt := sendRequest(t, http.MethodPut, c.Servers[0]+"/v1/agents/other/changes/1", formatChange(recorded.formatFirstFiles()))
 			require.Contains(t, string(receipt), `"position":1`, "a retry across the upgrade")
-			_, err = store.GetReceiptInEpoch(ctx, "other", 1, 1)
+			_, err := store.GetReceiptInEpoch(ctx, "other", 1, 1)
 			require.NotErrorIs(t, err, client.ErrFenced, "the first two releases stored no epoch")
 			agent, err := store.OpenAgent(ctx, "editor-0")
 			require.NoError(t, err)

@@ -96,3 +96,17 @@ func TestOnlyConsecutivePagesOfOneCheckpointAreStored(t *testing.T) {
 		require.Zero(t, a.storage.GetFloors().Checkpoint)
 	}
 }
+
+func TestInheritedSegmentsAreThoseOfEarlierBoots(t *testing.T) {
+	h, a, _, _ := newTestShard(t, 1)
+	h.openSegment()
+	inherited := h.openSegment()
+	a.restart()
+	_, isKnown := a.FindLastInheritedSegment()
+	require.False(t, isKnown)
+	h.openSegment()
+	h.runFor(3 * time.Second)
+	last, isKnown := a.FindLastInheritedSegment()
+	require.True(t, isKnown)
+	require.Equal(t, inherited.ID, last)
+}
