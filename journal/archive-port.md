@@ -39,14 +39,13 @@ which matters below 320 MiB of disk, and a writer that waits for a segment while
 | An outcome without a segment is completed from the history. | An expired outcome has neither a segment nor a position, so the lookup asked for position 0 (seed 5). | It is delivered as it is. |
 | Every leader commits the start of its term. | Each election of an idle cluster would have caused a checkpoint. | That command is no change. |
 
-The first three, the forced removal and the last were found by reading, and have no test of their own. Half of the simulator's archive seeds now end in the release's final faults: lost commits, former voters, restores from copies,
+The first three, the forced removal and the last were found by reading. Their tests came later, with [the budgets](disk-budgets.md). Half of the simulator's archive seeds now end in the release's final faults: lost commits, former voters, restores from copies,
 a moved voter, and the faults around one segment.
 
 ## Limits
 
 - A restore from copies gives the cluster a new history ID, and the archive then refuses it, so checkpoints stop.
 - Verdicts on undecodable files are kept beside the Raft state, so a checkpoint omits them.
-- A permanently unreadable block keeps its log file, and so a collection, waiting.
 
 ## A timeout that the port shortened
 

@@ -25,6 +25,7 @@ func writeStoppedNode(t *testing.T, self cluster.NodeID) string {
 	for _, store := range []string{"log", "slots"} {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, store), 0o700))
 	}
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "floors"), nil, 0o600))
 	require.NoError(t, saveHistoryID(vfs.Default, directory, sourceID))
 	require.NoError(t, replaceWitnessFile(directory, WitnessRecord{HistoryID: sourceID, Progress: makeProgress(1, 10, 2, 20), IsFinal: true}))
 	return directory
@@ -51,6 +52,7 @@ func TestRestoreKeepsTheCommitPointAndOnlyAVotersView(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, keepsView, saved != nil && saved.View.IsRestorePending)
 			require.NoDirExists(t, filepath.Join(directory, "slots"))
+			require.NoFileExists(t, filepath.Join(directory, "floors"))
 			require.NoError(t, ClaimDirectory(vfs.Default, directory, "prod", self))
 		}
 	}

@@ -1,0 +1,42 @@
+# Budgets in bytes
+
+## Problem
+
+A node trimmed while less than half of its disk was free. On a shared disk that is a fact about other programs, so the same test trimmed on one machine and not on another.
+
+## The default
+
+| Option | Result |
+| --- | --- |
+| A fixed size for each role | Too large for a laptop, or a waste of a 4 TB volume. |
+| A share of the space that is free at the start | It changes with each restart, and still depends on other programs. |
+| The disk divided by the machine's nodes, as a hard limit | A cluster without an archive would stop at a ninth of the disk that the release filled. An outage of the archive would refuse saves beside free space. |
+| **That share, only as the threshold of trimming** | It depends on the disk's size and the view. Only `--disk-limit` refuses writes. |
+
+The disk's own free space still bounds the budget's, because another program can fill it. For the nine storing nodes of a `dev` with one resolver, that matters below 6% free, instead of 50%.
+A share is at least 1 GiB, or 200 nodes on a small disk would reach the reserve before their threshold.
+
+The file system wrapper counts writes and removals, so that a loop of deletions sees each one. A walk of the directory corrects the count, for at most 1% of the time.
+
+## Early checkpoints
+
+A log server that takes 70 MB/s needs 2.8 GB for 20 s between checkpoints, and refused saves on anything smaller although the archive was idle.
+An attempt could start whenever a disk is short, but a disk that other data keeps full would then cause one each second for ever.
+It starts when a node's free space has fallen by a quarter since the last.
+
+## Unreadable log files
+
+A read error hides which records a file holds, so the file was never deleted, and `gc` waited for ever.
+
+| Option | Result |
+| --- | --- |
+| Delete it once the replica has copied all that it lacks | The index can also have records of an earlier release's file that a later scan cannot read. Those count as held. |
+| Wait for two more checkpoints | A server that was down, or asks a follower, can get two that are both older than the file. |
+| **Wait until the floors cover each segment that does not name this boot** | The leader confirms that list at each start, and a restart closes those segments within seconds. |
+
+A file of the running boot that an index rebuild cannot read still waits for the next start. A file that could not be deleted also stopped the deletion of all later ones; it no longer does.
+
+## Floors after a restore from copies
+
+A log server's copy can be later than the sequencers', and its floors then cover records that the restored archive lacks. The restore deletes them.
+The survey then also sees the records below them, so the simulator's expected head no longer depends on floors.
