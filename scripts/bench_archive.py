@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures a cluster with an archive under a scaled campaign. docs/operations.md explains the figures, which it prints last."""
+"""Measures a cluster with an archive under a scaled campaign. docs/operations.md explains the figures."""
 
 import argparse
 import json
@@ -59,11 +59,21 @@ class Cluster:
         self.archive_directory.mkdir()
         self.mount_archive(self.archive_directory)
         indexer_count, shard_count = 2 * max(round(75 * options.scale), 1), max(round(25 * options.scale), 1)
-        command = ["taskset", "-c", options.server_cores, options.binary, "dev", "--data-dir", self.directory / "cluster"]
+        command = [
+            "taskset",
+            "-c",
+            options.server_cores,
+            options.binary,
+            "dev",
+            "--data-dir",
+            self.directory / "cluster",
+        ]
         command += ["--listen", "127.0.0.1:0", "--flush-latency", "4ms", "--resolvers", "2"]
         command += ["--indexers", str(indexer_count), "--log-servers", str(3 * shard_count)]
         command += ["--archive", f"file://{self.directory}/mount/archive", *flags]
-        process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=os.environ | {"GOMAXPROCS": "2"}))
+        process = stack.enter_context(
+            subprocess.Popen(command, stdout=subprocess.PIPE, text=True, env=os.environ | {"GOMAXPROCS": "2"})
+        )
         stack.callback(process.terminate)
         assert process.stdout is not None
         self.server = process.stdout.readline().split()[1]
@@ -75,7 +85,15 @@ class Cluster:
         (self.directory / "mount.new").replace(self.directory / "mount")
 
     def run_command(self, *arguments: object) -> str:
-        command = ["taskset", "-c", self.options.client_cores, self.options.binary, *map(str, arguments), "--server", self.server]
+        command = [
+            "taskset",
+            "-c",
+            self.options.client_cores,
+            self.options.binary,
+            *map(str, arguments),
+            "--server",
+            self.server,
+        ]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def run_bench(self, seconds: int, profile_flags: tuple[object, ...] = CAMPAIGN_FLAGS) -> Report:
@@ -92,7 +110,9 @@ class Cluster:
 
     def read_metric(self, node: dict[str, Any], name: str) -> float:
         with urllib.request.urlopen(f"http://{node['address']}/metrics") as response:
-            return sum(float(line.split()[-1]) for line in response.read().decode().splitlines() if line.startswith(name))
+            return sum(
+                float(line.split()[-1]) for line in response.read().decode().splitlines() if line.startswith(name)
+            )
 
     def get_position(self) -> int:
         with urllib.request.urlopen(f"{self.server}/v1/head") as response:
@@ -103,9 +123,11 @@ def describe_run(label: str, report: Report, baseline: Report) -> str:
     p99, reads = report["outcome_ms"]["p99"], report["reads"]
     failed_read_count = sum(count for kind in reads.values() for count in kind.get("errors", {}).values())
     return (
-        f"{label}: {report['saves_per_second']:.0f} saves/s, p99 {p99:.1f} ms ({p99 / baseline['outcome_ms']['p99']:.2f} times), "
+        f"{label}: {report['saves_per_second']:.0f} saves/s, "
+        f"p99 {p99:.1f} ms ({p99 / baseline['outcome_ms']['p99']:.2f} times), "
         f"head read p99 {reads['head']['latency_ms']['p99']:.1f} ms, "
-        f"{report['refused'] + report['unanswered']} failed saves, {failed_read_count} failed reads, verified {report['verified']}"
+        f"{report['refused'] + report['unanswered']} failed saves, "
+        f"{failed_read_count} failed reads, verified {report['verified']}"
     )
 
 
@@ -121,7 +143,8 @@ def measure_latency(options: argparse.Namespace) -> Iterator[str]:
         report = cluster.run_bench(options.seconds)
         cluster.run_command("backup")
         yield describe_run("checkpoints", report, baseline)
-        yield f"archive bytes for each save: {(measure_directory(cluster.archive_directory) - initial_bytes) / report['offered']:.0f}"
+        added_bytes = measure_directory(cluster.archive_directory) - initial_bytes
+        yield f"archive bytes for each save: {added_bytes / report['offered']:.0f}"
 
         before = cluster.get_position()
         with repeat_in_background(lambda: cluster.run_command("gc", "--before", before, "--force"), 2):
@@ -130,7 +153,9 @@ def measure_latency(options: argparse.Namespace) -> Iterator[str]:
             yield describe_run("backup --verify", cluster.run_bench(options.seconds), baseline)
 
         cluster.mount_archive(Path(os.devnull))
-        yield describe_run(f"archive down for {options.outage_seconds} s", cluster.run_bench(options.outage_seconds), baseline)
+        yield describe_run(
+            f"archive down for {options.outage_seconds} s", cluster.run_bench(options.outage_seconds), baseline
+        )
         cluster.mount_archive(cluster.archive_directory)
         start_time = time.monotonic()
         cluster.run_command("backup")
@@ -155,12 +180,21 @@ def measure_turnover(options: argparse.Namespace) -> Iterator[str]:
             yield describe_run(f"disks of {options.disk_limit_mib} MiB", report, report)
             # A campaign fills the other roles' disks a hundred times more slowly than the log servers'.
             small_changes = ("--prefix", "small", "--file-size", 100, "--files-per-change", 4)
-            report = cluster.run_bench(options.turnover_seconds, (*small_changes, "--rate", SMALL_CHANGE_RATE * options.scale))
+            report = cluster.run_bench(
+                options.turnover_seconds, (*small_changes, "--rate", SMALL_CHANGE_RATE * options.scale)
+            )
             yield describe_run("then small changes", report, report)
         for role in STORING_ROLES:
             names = [node["name"] for node in cluster.nodes if node["role"] == role]
-            fullest, turnover_count = max(peak[name] for name in names), min(deleted[name] for name in names) / limit_bytes
-            written_bytes = min(cluster.read_metric(node, "cutlog_disk_written_bytes_total") for node in cluster.nodes if node["role"] == role)
+            fullest, turnover_count = (
+                max(peak[name] for name in names),
+                min(deleted[name] for name in names) / limit_bytes,
+            )
+            written_bytes = min(
+                cluster.read_metric(node, "cutlog_disk_written_bytes_total")
+                for node in cluster.nodes
+                if node["role"] == role
+            )
             yield (
                 f"  {role}: at most {fullest / limit_bytes:.0%} full; "
                 f"wrote {written_bytes / limit_bytes:.1f} and deleted at least {turnover_count:.1f} times its size"
@@ -171,13 +205,19 @@ def main() -> None:
     all_cores = ",".join(map(str, os.sched_getaffinity(0)))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("binary")
-    parser.add_argument("--scale", type=float, default=0.08, help="fraction of the campaign's rate, agents, files and servers")
+    parser.add_argument(
+        "--scale", type=float, default=0.08, help="fraction of the campaign's rate, agents, files and servers"
+    )
     parser.add_argument("--server-cores", default=all_cores)
     parser.add_argument("--client-cores", default=all_cores)
     parser.add_argument("--directory", help="parent of the temporary directories")
-    parser.add_argument("--seconds", type=int, default=25, help="length of each run that measures latency; 0 omits them")
+    parser.add_argument(
+        "--seconds", type=int, default=25, help="length of each run that measures latency; 0 omits them"
+    )
     parser.add_argument("--outage-seconds", type=int, default=25)
-    parser.add_argument("--turnover-seconds", type=int, default=50, help="length of each run on small disks; 0 omits them")
+    parser.add_argument(
+        "--turnover-seconds", type=int, default=50, help="length of each run on small disks; 0 omits them"
+    )
     parser.add_argument("--turnover-files", type=int, default=2000)
     parser.add_argument("--disk-limit-mib", type=int, default=128)
     options = parser.parse_args()
