@@ -65,6 +65,8 @@ func drawLimits(s *simulation) limits {
 	drawn.logServer.AbandonmentTimeout = drawTimeout(200, 1200)
 	drawn.feed = feed.Config{MinCopyLag: uint64(draw(1, 10)), MaxLiveLag: uint64(draw(0, 3, 20))}
 	drawn.recentOutcomeCount = uint64(draw(0, 1, 8))
+	drawn.sequencer.IdleLogCount, drawn.sequencer.EvictedLogCount = drawElement(s, []int{0, 1, 1, 3}), draw(1)
+	drawn.sequencer.ArchivedLogCount = draw(1, 3)
 	drawn.logGenerationLength = drawElement(s, []int{0, 1, 1, 2})
 	drawn.queuedWriteCount, drawn.lookupReceiptCount = cmp.Or(draw(1, 4), 256), cmp.Or(draw(2), protocol.MaxReceiptsPerCursor)
 	return drawn

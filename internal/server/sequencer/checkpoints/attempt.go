@@ -43,7 +43,7 @@ func (a *Archiver) startAttempt() {
 		planned: a.State.Begun.Checkpoint, startedAt: a.Now, heads: map[cluster.NodeID]change.Head{}, isCollected: true,
 		archived: state.Archived{
 			Counters: a.State.Counters, Tags: a.State.ListTags(), RevokedTokens: view.RevokedTokens, Retention: view.Retention,
-			Ages: a.State.Ages,
+			Ages: a.State.Ages, EvictionCounters: a.State.EvictionCounters,
 		},
 	}
 	started.planned.StartUnixMilliseconds, started.planned.RetentionGeneration = a.GetUnixMilliseconds(), view.Retention.Generation
@@ -70,8 +70,12 @@ func (a *Archiver) finishAttempt() {
 		planned.CollectedGeneration = planned.RetentionGeneration
 	}
 	planned.SetPredecessor(previous.Checkpoint)
+	evictions := evictionUpload{Environment: a.Environment, attempt: planned.Number, last: archived.EvictionCount}
 	upload := func(ctx context.Context, store archive.Store) error {
 		err := store.CheckShared(ctx, view)
+		if err == nil {
+			jobEdit, err = evictions.uploadFiles(ctx, store, previous, jobEdit)
+		}
 		if err == nil {
 			err = archived.ReadLogs(storage)
 		}

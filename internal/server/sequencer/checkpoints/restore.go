@@ -3,6 +3,7 @@ package checkpoints
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -21,19 +22,35 @@ func FindStateFile(catalog *checkpoint.Catalog) (_ checkpoint.File, found bool) 
 	return checkpoint.File{}, false
 }
 
-// MakeRestoredRows returns the store of a new cluster that continues the checkpoint of catalog. Its first leader draws a new history ID.
-func MakeRestoredRows(ctx context.Context, view *cluster.View, store archive.Store, catalog *checkpoint.Catalog) ([]protocol.Row, error) {
+// WriteRestoredRows passes to write, in batches, the store of a new cluster that continues the checkpoint of catalog.
+// Its first leader draws a new history ID. After an error the rows must not be used.
+func WriteRestoredRows(
+	ctx context.Context, view *cluster.View, store archive.Store, catalog *checkpoint.Catalog, write func([]protocol.Row) error,
+) error {
 	file, found := FindStateFile(catalog)
 	if !found {
-		return nil, fmt.Errorf("checkpoint %d has no sequencer state", catalog.Number)
+		return fmt.Errorf("checkpoint %d has no sequencer state", catalog.Number)
 	}
 	var archived state.Archived
 	if err := store.ReadValue(ctx, file, &archived); err != nil {
-		return nil, fmt.Errorf("read the sequencer state of checkpoint %d: %w", catalog.Number, err)
+		return fmt.Errorf("read the sequencer state of checkpoint %d: %w", catalog.Number, err)
 	}
 	if archived.LastPosition != catalog.Head.Position || archived.LastCut != catalog.Cut {
-		return nil, fmt.Errorf("the sequencer state of checkpoint %d is at position %d of cut %d, expected %d of %d",
+		return fmt.Errorf("the sequencer state of checkpoint %d is at position %d of cut %d, expected %d of %d",
 			catalog.Number, archived.LastPosition, archived.LastCut, catalog.Head.Position, catalog.Cut)
 	}
-	return archived.MakeRows(view, catalog.Checkpoint), archived.CheckLogs()
+	var logs state.LogRestorer
+	if err := write(append(archived.MakeRows(view, catalog.Checkpoint), logs.MakeResidentRows(&archived)...)); err != nil {
+		return err
+	}
+	for _, entry := range slices.Backward(listEvictionFiles(catalog)) {
+		var evictions state.ArchivedEvictions
+		if err := store.ReadValue(ctx, entry.File, &evictions); err != nil {
+			return fmt.Errorf("read the idle agents of checkpoint %d: %w", catalog.Number, err)
+		}
+		if err := write(logs.MakeEvictedRows(evictions)); err != nil {
+			return err
+		}
+	}
+	return logs.CheckLogs(&archived)
 }

@@ -28,6 +28,12 @@ const (
 	maxRetainedCuts = 1 << 16
 	// maxTrimmedRowCount segments take about a millisecond to delete.
 	maxTrimmedRowCount = 1024
+	// maxIdleLogCount logs without a live segment stay in memory, and are part of every checkpoint.
+	maxIdleLogCount = 4096
+	// maxEvictedLogCount logs take about 0.3 ms to evict.
+	maxEvictedLogCount = 128
+	// maxArchivedLogCount evicted logs make a file of about 8 MiB.
+	maxArchivedLogCount = 1 << 18
 	// DefaultCheckpointInterval separates the starts of two attempts. The loss of the whole cluster
 	// loses at most the saves of one interval and one attempt, so an attempt has 30 s before that reaches a minute.
 	DefaultCheckpointInterval = 20 * time.Second
@@ -40,6 +46,7 @@ type Limits struct {
 	PageSegmentCount, ReplayedCuts                       int
 	SweptPerTick, AutomaticRecoveries, DeferredCount     int
 	TrimPositionPageCount, TrimmedRowCount, RetainedCuts int
+	IdleLogCount, EvictedLogCount, ArchivedLogCount      int
 	// JobTimeout is how long an upload runs before another node gets it too.
 	CheckpointInterval, JobTimeout time.Duration
 }
@@ -52,6 +59,9 @@ func (l *Limits) ApplyDefaults() {
 		MessageEntryCount:     cmp.Or(l.MessageEntryCount, MaxMessageEntryCount),
 		PageSegmentCount:      cmp.Or(l.PageSegmentCount, maxPageSegmentCount),
 		ReplayedCuts:          cmp.Or(l.ReplayedCuts, state.MaxReplayedCuts),
+		IdleLogCount:          cmp.Or(l.IdleLogCount, maxIdleLogCount),
+		EvictedLogCount:       cmp.Or(l.EvictedLogCount, maxEvictedLogCount),
+		ArchivedLogCount:      cmp.Or(l.ArchivedLogCount, maxArchivedLogCount),
 		SweptPerTick:          cmp.Or(l.SweptPerTick, maxSweptPerTick),
 		AutomaticRecoveries:   cmp.Or(l.AutomaticRecoveries, maxAutomaticRecoveries),
 		DeferredCount:         cmp.Or(l.DeferredCount, maxDeferredCount),

@@ -47,7 +47,7 @@ func newDiskStorage(config DiskConfig) *DiskStorage {
 
 // Bootstrap initializes path, which must hold no state, as one of the first
 // voters of a new group. Every voter needs the same voters and rows.
-func Bootstrap(fileSystem vfs.FS, path string, voters []cluster.NodeID, rows []protocol.Row) error {
+func Bootstrap(fileSystem vfs.FS, path string, voters []cluster.NodeID, rows RowSource) error {
 	target := directory{fileSystem, path}
 	if len(voters) == 0 || slices.Contains(voters, 0) {
 		return fmt.Errorf("invalid initial voters %v", voters)
@@ -69,12 +69,20 @@ func Bootstrap(fileSystem vfs.FS, path string, voters []cluster.NodeID, rows []p
 	return target.getParent().sync()
 }
 
-func (s *DiskStorage) writeFirstState(voters []cluster.NodeID, rows []protocol.Row) error {
+// RowSource passes rows to write in batches, so that they need not fit in memory. nil has none.
+type RowSource func(write func([]protocol.Row) error) error
+
+func (s *DiskStorage) writeFirstState(voters []cluster.NodeID, rows RowSource) error {
 	first, err := s.CreateStore()
 	if err != nil {
 		return err
 	}
-	record, err := WriteInitialState(first, voters, rows)
+	if rows != nil {
+		if err := rows(func(batch []protocol.Row) error { return WriteRows(first, batch) }); err != nil {
+			return err
+		}
+	}
+	record, err := WriteInitialState(first, voters, nil)
 	if err != nil {
 		return err
 	}

@@ -41,7 +41,8 @@ func bootstrapDirectory(t *testing.T) string {
 		rows[index] = protocol.Row{Key: []byte{'k', byte(index)}, Value: make([]byte, 1000)}
 		_, _ = source.Read(rows[index].Value) // never fails
 	}
-	require.NoError(t, Bootstrap(vfs.Default, path, []cluster.NodeID{1}, rows))
+	writeRows := func(write func([]protocol.Row) error) error { return write(rows) }
+	require.NoError(t, Bootstrap(vfs.Default, path, []cluster.NodeID{1}, writeRows))
 	return path
 }
 

@@ -19,7 +19,8 @@ import (
 
 func TestBootstrapRefusesExistingState(t *testing.T) {
 	path, rows := filepath.Join(t.TempDir(), "raft"), []protocol.Row{{Key: []byte("key"), Value: []byte("value")}}
-	require.NoError(t, Bootstrap(vfs.Default, path, []cluster.NodeID{1}, rows))
+	writeRows := func(write func([]protocol.Row) error) error { return write(rows) }
+	require.NoError(t, Bootstrap(vfs.Default, path, []cluster.NodeID{1}, writeRows))
 	require.ErrorContains(t, Bootstrap(vfs.Default, path, []cluster.NodeID{1}, nil), "already holds")
 	storage, err := OpenDiskStorage(DiskConfig{FS: vfs.Default, Directory: path})
 	require.NoError(t, err)

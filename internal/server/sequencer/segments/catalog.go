@@ -22,9 +22,11 @@ func (c *Catalog) HandleQueryLog(from protocol.Address, query *protocol.QueryLog
 			c.Sender.Send(from, &protocol.Redirect{Leader: c.Raft.GetLeadership().Leader})
 			return
 		}
-		description := c.State.DescribeLog(query.Agent)
-		description.Nonce = query.Nonce
-		c.Sender.Send(from, description)
+		c.logs.findLog(c.Environment, query.Agent, func(found foundLog) {
+			description := state.DescribeLog(found.Log)
+			description.Nonce = query.Nonce
+			c.Sender.Send(from, description)
+		})
 	})
 }
 
@@ -36,6 +38,7 @@ type Catalog struct {
 	*controller.Environment
 	// logQueryCount is the number of QueryLog requests that wait for a read index.
 	logQueryCount int
+	logs          logFinder
 }
 
 // HandleQuerySegments confirms query.Nonce only on the leader.

@@ -17,6 +17,7 @@ type Controller struct {
 	Recoverer *Recoverer
 	Sweeper   *Sweeper
 	Placer    *Placer
+	evictor   logEvictor
 }
 
 // NewController drops the soft state of earlier terms. pacer must limit tails with GetCuttableTail.
@@ -30,6 +31,7 @@ func NewController(current *controller.Term, pacer *cuts.Pacer) *Controller {
 		Placer: &Placer{Term: current, placedCounts: map[cluster.ShardID]int{}}, Recoverer: &Recoverer{Term: current, pacer: pacer},
 	}
 	c.Ownership = &Ownership{Term: current, Placer: c.Placer, recoverer: c.Recoverer, proposedRequests: map[requestKey]*protocol.Address{}}
+	c.evictor.Term = current
 	c.Sweeper = &Sweeper{Term: current, Placer: c.Placer, recoverer: c.Recoverer}
 	return c
 }
@@ -38,6 +40,7 @@ func NewController(current *controller.Term, pacer *cuts.Pacer) *Controller {
 func (c *Controller) Tick(blockingDisks []cluster.NodeID) {
 	c.Recoverer.tickRecoveries()
 	c.Placer.weighShards()
+	c.evictor.proposeEviction()
 	c.Sweeper.sweepSegments(blockingDisks)
 }
 

@@ -18,6 +18,7 @@ type Ownership struct {
 	*controller.Term
 	Placer    *Placer
 	recoverer *Recoverer
+	logs      logFinder
 	// proposedRequests maps the requests that are proposed but not applied to their writers.
 	proposedRequests map[requestKey]*protocol.Address
 }
@@ -32,14 +33,22 @@ type writerRequest struct {
 func (o *Ownership) HandleRequest(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.AcquireLog:
-		o.handleAcquireLog(from, message)
+		o.findLog(message.Agent, func(found foundLog) { o.handleAcquireLog(from, message, found) })
 	case *protocol.OpenSegment:
-		o.handleOpenSegment(from, message)
+		o.findLog(message.Agent, func(found foundLog) { o.handleOpenSegment(from, message, found) })
 	case *protocol.ReleaseSegment:
-		o.handleReleaseSegment(from, message)
+		o.findLog(message.Agent, func(found foundLog) { o.handleReleaseSegment(from, message, found.Log) })
 	case *protocol.ProbeRoll:
-		o.handleProbeRoll(from, message)
+		o.findLog(message.Agent, func(found foundLog) { o.handleProbeRoll(from, message, found.Log) })
 	}
+}
+
+func (o *Ownership) findLog(agent string, serve func(foundLog)) {
+	o.logs.findLog(o.Environment, agent, func(found foundLog) {
+		if !o.HasEnded() {
+			serve(found)
+		}
+	})
 }
 
 // requestKey is equal for all retries of one request of a writer.
@@ -105,35 +114,35 @@ func (o *Ownership) proposeRequest(from protocol.Address, request *state.Command
 	return err == nil
 }
 
-func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.AcquireLog) {
+func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.AcquireLog, found foundLog) {
 	request := &state.Command{
 		Kind: state.CommandAcquire, Agent: message.Agent, Writer: message.Writer,
-		Gateway: message.Gateway, Epoch: message.Epoch, Generation: message.Generation,
+		Gateway: message.Gateway, Epoch: message.Epoch, Generation: message.Generation, Lookup: found.lookup,
 	}
 	if !o.checkRequest(from, request) || o.mergeRetry(from, request) {
 		return
 	}
-	respond := func(to protocol.Address) { o.sendLogState(to, request, "") }
-	if log := o.State.Logs[request.Agent]; log != nil && log.Generation > request.Generation && log.Epoch >= request.Epoch {
-		respond(from)
+	if log := found.Log; log != nil && log.Generation > request.Generation && log.Epoch >= request.Epoch {
+		o.sendLogState(from, request, "")
 		return
 	}
 	o.proposeRequest(from, request, func(to protocol.Address) {
 		if log := o.State.Logs[request.Agent]; log != nil && log.HasFencedSegment() {
 			o.recoverer.StartRecovery(log.Last)
 		}
-		respond(to)
+		o.sendLogState(to, request, "")
 	})
 }
 
-func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.OpenSegment) {
+func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.OpenSegment, found foundLog) {
 	request := &state.Command{
 		Kind: state.CommandOpen, Agent: message.Agent, Writer: message.Writer, Segment: message.Previous, End: message.End,
+		Lookup: found.lookup,
 	}
 	if !o.checkRequest(from, request) || o.mergeRetry(from, request) {
 		return
 	}
-	log := o.State.Logs[request.Agent]
+	log := found.Log
 	switch log.ClassifyOpen(request.Writer, request.Segment) {
 	case state.OpenNothing:
 		o.sendLogState(from, request, "")
@@ -148,8 +157,8 @@ func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.O
 		if log.Last != nil && log.Last.GetCommitted().Last > message.End {
 			recordBytes = 0 // the writer has only missed that record's acknowledgements
 		}
-		chosen, found := o.Placer.choosePlacement(o.Placer.filterAvoidList(message.Avoid, log.Last), recordBytes)
-		if !found {
+		chosen, isPlaced := o.Placer.choosePlacement(o.Placer.filterAvoidList(message.Avoid, log.Last), recordBytes)
+		if !isPlaced {
 			o.sendLogState(from, request, o.Placer.describeMissingPlacement(recordBytes))
 			return
 		}
@@ -162,7 +171,7 @@ func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.O
 		// again if the view changed before it was applied.
 		isProposed := o.proposeRequest(from, request, func(to protocol.Address) {
 			o.Placer.placedCounts[chosen.shard]--
-			o.handleOpenSegment(to, message)
+			o.HandleRequest(to, message)
 		})
 		if isProposed {
 			o.Placer.placedCounts[chosen.shard]++
@@ -179,11 +188,10 @@ func (o *Ownership) waitForRecovery(open *state.Segment, request *state.Command,
 	r.waiter = &waiter
 }
 
-func (o *Ownership) handleReleaseSegment(from protocol.Address, message *protocol.ReleaseSegment) {
+func (o *Ownership) handleReleaseSegment(from protocol.Address, message *protocol.ReleaseSegment, log *state.Log) {
 	request := &state.Command{
 		Kind: state.CommandRelease, Agent: message.Agent, Writer: message.Writer, Segment: message.Segment, End: message.End,
 	}
-	log := o.State.Logs[request.Agent]
 	isOwner := log.CanRelease(request.Writer, request.Segment)
 	if !isOwner { // a replaced writer knows its end as well as before, but CommandRelease applies only to the owner
 		request.Kind = state.CommandClose
@@ -204,8 +212,8 @@ func (o *Ownership) handleReleaseSegment(from protocol.Address, message *protoco
 	}
 }
 
-func (o *Ownership) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRoll) {
-	if log := o.State.Logs[probe.Agent]; log == nil || log.Owner != probe.Writer {
+func (o *Ownership) handleProbeRoll(from protocol.Address, probe *protocol.ProbeRoll, log *state.Log) {
+	if log == nil || log.Owner != probe.Writer {
 		o.sendLogState(from, &state.Command{Agent: probe.Agent, Writer: probe.Writer}, "")
 		return
 	}
@@ -219,17 +227,20 @@ func (o *Ownership) handleProbeRoll(from protocol.Address, probe *protocol.Probe
 	o.Sender.Send(from, advice)
 }
 
+// sendLogState reads the log again, because a command may have changed or evicted it.
 func (o *Ownership) sendLogState(to protocol.Address, request *state.Command, waiting string) {
-	respond := &protocol.LogState{Writer: request.Writer, Waiting: waiting, IsOutOfSpace: waiting != "" && o.Placer.isOutOfSpace()}
-	if log := o.State.Logs[request.Agent]; log != nil {
-		respond.Log, respond.Epoch, respond.Generation = log.ID, log.Epoch, log.Generation
-		respond.Owned = log.Owner == request.Writer
-		if log.Last != nil {
-			respond.Closed = log.Last.Closed
-			if log.Last.Writer == request.Writer {
-				respond.Grant = protocol.SignGrant(o.GrantKey, &log.Last.Segment)
+	o.findLog(request.Agent, func(found foundLog) {
+		respond := &protocol.LogState{Writer: request.Writer, Waiting: waiting, IsOutOfSpace: waiting != "" && o.Placer.isOutOfSpace()}
+		if log := found.Log; log != nil {
+			respond.Log, respond.Epoch, respond.Generation = log.ID, log.Epoch, log.Generation
+			respond.Owned = log.Owner == request.Writer
+			if log.Last != nil {
+				respond.Closed = log.Last.Closed
+				if log.Last.Writer == request.Writer {
+					respond.Grant = protocol.SignGrant(o.GrantKey, &log.Last.Segment)
+				}
 			}
 		}
-	}
-	o.Sender.Send(to, respond)
+		o.Sender.Send(to, respond)
+	})
 }

@@ -43,7 +43,7 @@ func TestFencedWriterCannotRollOrReleaseAtAnUnprovedEnd(t *testing.T) {
 	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 2, Segment: opened.ID}).Closed)
 	require.False(t, h.requestLogState(&protocol.ReleaseSegment{Agent: "a", Writer: 3, Segment: opened.ID}).Closed)
 	require.False(t, h.requestLogState(&protocol.ProbeRoll{Agent: "a", Writer: 1, Segment: opened.ID}).Owned)
-	require.True(t, h.waitForLeader().env.State.DescribeLog("a").Recovering)
+	require.True(t, h.waitForLeader().env.State.Logs["a"].HasFencedSegment())
 }
 
 func TestReplacedWriterReleasesItsSegmentWithoutAnyReplica(t *testing.T) {

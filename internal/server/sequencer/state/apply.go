@@ -27,6 +27,11 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 	if !slices.Contains(unarchivedCommands, applied.Kind) {
 		s.recordChange(store)
 	}
+	if applied.Kind == CommandAcquire || applied.Kind == CommandOpen {
+		if err := s.loadLog(store, applied.Agent, applied.Lookup); err != nil {
+			return result, err
+		}
+	}
 	switch applied.Kind {
 	case CommandCut:
 		result.Cut = s.applyCut(store, applied.Tails)
@@ -36,6 +41,8 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		result.Closed = s.openSegment(store, applied)
 	case CommandRelease:
 		result.Closed = s.releaseSegment(store, applied)
+	case CommandEvictLogs:
+		s.evictLogs(store, applied.Agents)
 	case CommandFreeze:
 		s.freezeSegment(store, applied.Segment)
 	case CommandMarkLost:

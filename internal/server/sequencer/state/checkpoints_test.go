@@ -104,15 +104,15 @@ func trimEverything(s *State, store mapStore) {
 
 func FuzzDecodeArchivedState(f *testing.F) {
 	f.Add(codec.Append(nil, &Archived{
-		Counters: Counters{LastCut: 1, LastPosition: 3, lastLog: 1}, logs: []archivedLog{{"a", 1, 1, 3}}, Tags: []protocol.Tag{{Name: "v1"}},
+		Counters: Counters{LastCut: 1, LastPosition: 3, lastLog: 1}, logs: []archivedLog{{1, "a", 1, 1, 3}}, Tags: []protocol.Tag{{Name: "v1"}},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var archived Archived
 		if codec.Decode(data, &archived) != nil {
 			return
 		}
-		store := mapStore{}
-		for _, row := range archived.MakeRows(makeShardView(), checkpoint.Checkpoint{Number: 1}) {
+		store, logs := mapStore{}, new(LogRestorer)
+		for _, row := range append(archived.MakeRows(makeShardView(), checkpoint.Checkpoint{Number: 1}), logs.MakeResidentRows(&archived)...) {
 			store.Set(row.Key, row.Value)
 		}
 		loaded, err := Load(store, MaxReplayedCuts)

@@ -51,6 +51,9 @@ type Command struct {
 	Gateway    cluster.NodeID
 	Epoch      uint64
 	Generation uint64
+	// Lookup, which may be nil, spares Apply the read of the log of Agent.
+	Lookup *LogLookup
+	Agents []string
 
 	// Segment is closed at end. In CommandOpen it is the writer's previous segment, or 0.
 	Segment  protocol.SegmentID
@@ -87,8 +90,14 @@ func (m *Command) Code(c *codec.Coder) {
 	if m.hasHashes() {
 		flagged |= hashesFlag
 	}
+	if m.Lookup != nil {
+		flagged |= lookupFlag
+	}
 	if codec.Uint(c, &flagged); c.IsDecoding() {
-		m.Kind = flagged &^ hashesFlag
+		m.Kind = flagged &^ (hashesFlag | lookupFlag)
+	}
+	if flagged&lookupFlag != 0 {
+		codec.Optional(c, &m.Lookup)
 	}
 	if m.codeFields(c); flagged&hashesFlag == 0 {
 		return
@@ -127,6 +136,8 @@ func (m *Command) codeFields(c *codec.Coder) {
 		m.codeEnd(c)
 	case CommandClose:
 		m.codeEnd(c)
+	case CommandEvictLogs:
+		codec.Slice(c, &m.Agents, (*codec.Coder).String)
 	case CommandFreeze, CommandMarkLost:
 		codec.Uint(c, &m.Segment)
 	case CommandSetView:

@@ -102,8 +102,10 @@ func (s *State) writeStaleLogs(store raftstore.Transaction) {
 			s.StoredCut = oldest.cut - 1
 			return
 		}
-		oldest.agentLog.isStale = false
-		s.writeLog(store, oldest.agentLog)
+		if oldest.agentLog.isStale { // an eviction has written it otherwise
+			oldest.agentLog.isStale = false
+			s.writeLog(store, oldest.agentLog)
+		}
 		s.staleLogs = s.staleLogs[1:]
 	}
 	s.StoredCut = s.LastCut

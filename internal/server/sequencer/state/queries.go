@@ -25,9 +25,8 @@ func (s *State) IsRemoved(id cluster.NodeID) bool {
 	return node.Removed
 }
 
-// DescribeLog returns an empty description for an unknown agent.
-func (s *State) DescribeLog(agent string) *protocol.LogDescription {
-	log := s.Logs[agent]
+// DescribeLog returns an empty description for a nil log.
+func DescribeLog(log *Log) *protocol.LogDescription {
 	if log == nil {
 		return &protocol.LogDescription{}
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,11 +25,13 @@ func (s *State) applyRestore(store raftstore.Transaction, restore *Command) erro
 			return err
 		}
 	}
-	for _, log := range s.Logs {
-		log.Epoch, log.Generation = log.Epoch+restoreEpochGap, log.Generation+restoreEpochGap
-		log.Owner, log.Gateway, log.isStale = 0, 0, false
+	for _, log := range slices.SortedFunc(maps.Values(s.Logs), func(a, b *Log) int { return cmp.Compare(a.ID, b.ID) }) {
+		log.fenceWriters(1)
+		log.isStale = false
 		s.writeLog(store, log)
 	}
+	s.restoreCount++
+	s.writeRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
 	s.staleLogs, s.StoredCut, s.LastSegment, s.View = nil, s.LastCut, restore.Segment, restore.View
 	if s.View.Anchor.Position > s.LastPosition {
 		s.View.Anchor = cluster.Anchor{}
@@ -139,7 +142,7 @@ func (s *State) deleteCuts(
 }
 
 // reviveSegments makes the segments of firstDeleted live, and cut as far as the remaining cuts say.
-func (s *State) reviveSegments(store raftstore.Reader, firstDeleted map[protocol.SegmentID]protocol.CutEntry) error {
+func (s *State) reviveSegments(store raftstore.Transaction, firstDeleted map[protocol.SegmentID]protocol.CutEntry) error {
 	lacksHash := map[protocol.SegmentID]bool{}
 	for _, id := range slices.Backward(slices.Sorted(maps.Keys(firstDeleted))) {
 		revived, err := s.reviveSegment(store, firstDeleted[id].Shard, id)
@@ -169,7 +172,7 @@ func (s *State) reviveSegments(store raftstore.Reader, firstDeleted map[protocol
 }
 
 // reviveSegment returns a live segment, or loads it as the oldest live one of its log.
-func (s *State) reviveSegment(store raftstore.Reader, shard cluster.ShardID, id protocol.SegmentID) (*Segment, error) {
+func (s *State) reviveSegment(store raftstore.Transaction, shard cluster.ShardID, id protocol.SegmentID) (*Segment, error) {
 	if live := s.Segments[id]; live != nil {
 		return live, nil
 	}
@@ -178,6 +181,9 @@ func (s *State) reviveSegment(store raftstore.Reader, shard cluster.ShardID, id 
 		return nil, err
 	} else if !found {
 		return nil, fmt.Errorf("the sequencer state lacks segment %d of shard %d", id, shard)
+	}
+	if err := s.loadLog(store, revived.Agent, nil); err != nil {
+		return nil, err
 	}
 	revived.AgentLog = s.Logs[revived.Agent]
 	revived.AgentLog.Live = slices.Insert(revived.AgentLog.Live, 0, revived)

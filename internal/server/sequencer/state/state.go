@@ -3,20 +3,24 @@
 package state
 
 import (
+	"container/list"
+
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // State is the replicated state: a deterministic function of the Raft log.
-// Memory holds one entry per agent, per tag and per live segment, which is one
-// that is open or not fully cut. Cuts and all other segments are only on disk.
+// Memory holds one entry per resident log, per tag and per live segment, which is one
+// that is open or not fully cut. Cuts, evicted logs and all other segments are only on disk.
 type State struct {
 	Counters
 	CheckpointState
+	EvictionCounters
 	formatVersion integerRow
 	// View has version 0 and no nodes until the state is loaded or received.
 	View *cluster.View
+	// Logs has only the resident logs. FindLog also finds the evicted ones.
 	Logs map[string]*Log
 	Tags map[string]uint64
 	Ages AgeClock
@@ -33,6 +37,7 @@ type State struct {
 	// NewestSegments holds the highest segment ID of each shard.
 	NewestSegments map[cluster.ShardID]protocol.SegmentID
 
+	idleLogs idleLogList
 	// staleLogs lists, oldest first, the logs whose rows lack the progress of a cut.
 	staleLogs []staleLog
 	// replayedCutLimit bounds the cuts that a log's row may lack.
@@ -78,6 +83,8 @@ type Log struct {
 	// Last is the newest segment, live or not; nil before the first.
 	Last    *Segment
 	isStale bool
+	// idleElement is nil unless the log is in State.idleLogs.
+	idleElement *list.Element
 }
 
 // Code implements codec.Value.

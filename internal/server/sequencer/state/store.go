@@ -12,7 +12,8 @@ import (
 )
 
 // formatVersion covers the rows and the commands; see docs/formats/sequencer.md.
-// Version 2 added the running hashes, 3 the term IDs, and 4 the checkpoints. The rows and commands of earlier versions still decode.
+// Version 2 added the running hashes, 3 the term IDs, and 4 the checkpoints and the evicted logs.
+// The rows and commands of earlier versions still decode.
 const minFormatVersion, formatVersion = 1, 4
 
 // The first byte of each key. Integers in keys are big-endian.
@@ -22,7 +23,10 @@ const (
 	prefixCut           = 'c' // cut number: protocol.Cut
 	prefixTerm          = 'e' // term ID: the number of commands at its end
 	prefixFormat        = 'f' // formatVersion
+	prefixEvictions     = 'g' // EvictionCounters
 	prefixNewestSegment = 'h' // shard: its highest segment ID
+	prefixEvictedName   = 'i' // agent: the number of its log's eviction
+	prefixEvictedLog    = 'k' // eviction number: evictedLog. It must directly precede prefixLog.
 	prefixLog           = 'l' // log ID: Log
 	prefixCounters      = 'n' // counters
 	prefixTrimPositions = 'o' // attempt number, shard: TrimPositionList
@@ -64,6 +68,7 @@ func (s *State) raiseFormatVersion(store raftstore.Transaction) {
 
 func (s *State) writeLog(store raftstore.Transaction, log *Log) {
 	s.writeRow(store, makeKey(prefixLog, uint64(log.ID)), log)
+	s.idleLogs.update(log)
 }
 
 func (s *State) writeSegment(store raftstore.Transaction, written *Segment) {
@@ -143,9 +148,10 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 	_, countersErr := readRow(store, []byte{prefixCounters}, &s.Counters)
 	_, checkpointErr := readRow(store, []byte{prefixCheckpoint}, &s.CheckpointState)
 	_, agesErr := readRow(store, []byte{prefixAges}, &s.Ages)
+	_, evictionsErr := readRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
 	loss, _, lossErr := store.Get([]byte{prefixLoss})
 	s.Loss = string(loss)
-	err := errors.Join(viewErr, countersErr, lossErr, checkpointErr, agesErr,
+	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr,
 		scanPrefix(store, prefixTerm, func(termID []byte, count *integerRow) {
 			s.Terms.setTermEnd(protocol.CommitPoint{TermID: binary.BigEndian.Uint64(termID), CommandCount: uint64(*count)})
 		}),
@@ -165,6 +171,7 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 
 func (s *State) addLoadedLog(log *Log) {
 	s.Logs[log.agent] = log
+	s.idleLogs.update(log)
 	for _, live := range log.Live {
 		live.AgentLog = log
 		s.addLiveSegment(live)
