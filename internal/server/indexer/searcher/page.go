@@ -142,8 +142,8 @@ func (b *pageBuilder) searchFile(ctx context.Context, file *protocol.StoredFile,
 	b.searcher.ReadFileCount.Add(1)
 	b.searcher.ReadByteCount.Add(file.Size)
 	decodeError := content.VisitDecoded(&file.Entry, file.Parts, hasFilter, func(data []byte) {
-		if !hasFilter {
-			b.shard.AddContent(&file.Entry, data)
+		if !hasFilter && !b.selection.Condition.AdmitsFilter(b.shard.AddContent(&file.Entry, data)) {
+			return
 		}
 		err = b.pattern.VisitMatches(ctx, b.query, &file.Entry, data, func(match search.Match) bool {
 			if b.addResult(protocol.SearchResult{Match: match}); b.byteCount >= max(b.maxBytes, len(data)/maxPagesPerFile) {

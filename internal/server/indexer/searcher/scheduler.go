@@ -16,7 +16,7 @@ import (
 const (
 	// While files were written in the last saveWindow, searches get a sustainedShare-th of the processors, after a burst of burstDuration.
 	saveWindow     = time.Second
-	sustainedShare = 16
+	sustainedShare = 8
 	burstDuration  = 2 * time.Second
 	// maxFetchCount pages of each kind wait for the logs or the archive at a time.
 	maxFetchCount = 8

@@ -51,6 +51,8 @@ type Searcher struct {
 	patterns     *lru.Cache[string, compiledPattern]
 	pageDuration time.Duration
 	pageBytes    int
+	// purgeGeneration belongs to Run.
+	purgeGeneration uint64
 
 	// PurgedGeneration is that of the last retention that Run has seen. After a purge, the index has no filter of removed content.
 	PurgedGeneration atomic.Uint64
@@ -70,17 +72,19 @@ func New(lifetime context.Context, store Store) *Searcher {
 		Index: searchindex.New(store, maxIndexBytes), lifetime: lifetime, store: store, scheduler: newScheduler(), patterns: patterns,
 		pageDuration: 20 * time.Millisecond, pageBytes: protocol.SearchPageBytes,
 	}
-	s.PurgedGeneration.Store(store.GetRetention().Generation)
+	retention := store.GetRetention()
+	s.purgeGeneration = retention.PurgeGeneration
+	s.PurgedGeneration.Store(retention.Generation)
 	return s
 }
 
 // Run maintains the index until ctx ends.
 func (s *Searcher) Run(ctx context.Context) error {
-	for purgeGeneration := s.store.GetRetention().PurgeGeneration; retry.Sleep(ctx, compactionInterval); {
+	for retry.Sleep(ctx, compactionInterval) {
 		retention := s.store.GetRetention()
-		if retention.PurgeGeneration != purgeGeneration {
+		if retention.PurgeGeneration != s.purgeGeneration {
 			s.DropSlots(cluster.AllSlots)
-			purgeGeneration = retention.PurgeGeneration
+			s.purgeGeneration = retention.PurgeGeneration
 		}
 		s.PurgedGeneration.Store(retention.Generation)
 		s.Compact()

@@ -11,7 +11,7 @@ import (
 
 // journal/search.md has the measurements behind these values.
 const (
-	gramBytes = 4
+	gramBytes = 5
 	// A filter is halved for as long as at most maxFillPercent of its bits are then set.
 	maxFillPercent = 45
 	maxFilterWords = 1 << 17
@@ -19,27 +19,59 @@ const (
 	maxGramCount = 64
 )
 
-// Filter is a Bloom filter, with one hash function, of the 4-grams of a file. Its length is a power of two. Nil admits everything.
+// Filter is a Bloom filter, with one hash function, of the 5-grams of a file. Its length is a power of two. Nil admits everything.
 type Filter []uint64
 
-// hashGram ignores the case of ASCII letters.
-func hashGram(gram uint32) uint32 {
-	return uint32(uint64(gram|0x20202020) * 0x9e3779b97f4a7c15 >> 40)
+// hashGram hashes the low gramBytes of window, and ignores the case of ASCII letters.
+func hashGram(window uint64) uint32 {
+	const oddMultiplier = 0x9e3779b97f
+	return uint32((window | 0x2020202020) * (oddMultiplier << (64 - 8*gramBytes)) >> 41)
 }
 
-var scratchPool = sync.Pool{New: func() any { return new([maxFilterWords]uint64) }}
+// hashGramAt is hashGram of the start of text, which has at least gramBytes.
+func hashGramAt[Text string | []byte](text Text) uint32 {
+	var window [8]byte
+	copy(window[:], text)
+	return hashGram(binary.LittleEndian.Uint64(window[:]))
+}
+
+var flagPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// markGrams sets one byte of flags for each gram, which is twice as fast as setting bits.
+func markGrams(flags, data []byte) {
+	mask := uint32(len(flags) - 1)
+	for ; len(data) >= 8; data = data[4:] {
+		window := binary.LittleEndian.Uint64(data)
+		flags[hashGram(window)&mask], flags[hashGram(window>>8)&mask] = 1, 1
+		flags[hashGram(window>>16)&mask], flags[hashGram(window>>24)&mask] = 1, 1
+	}
+	for ; len(data) >= gramBytes; data = data[1:] {
+		flags[hashGramAt(data)&mask] = 1
+	}
+}
+
+// locateFlag returns the bit of a filter that packFlags makes of a flag.
+func locateFlag(index uint32) uint32 { return index&^63 | index&7<<3 | index>>3&7 }
+
+func packFlags(flags []byte) []uint64 {
+	words := make([]uint64, len(flags)/64)
+	for index := range words {
+		block, word := (*[64]byte)(flags[64*index:]), uint64(0)
+		for shift := range 8 {
+			word |= binary.LittleEndian.Uint64(block[8*shift:]) << shift
+		}
+		words[index] = word
+	}
+	return words
+}
 
 // BuildFilter returns the filter of a file's content.
 func BuildFilter(data []byte) Filter {
-	data = search.FoldText(data)
-	scratch := scratchPool.Get().(*[maxFilterWords]uint64)
-	defer scratchPool.Put(scratch)
-	words := scratch[:min(1<<bits.Len(uint(len(data)/32)), maxFilterWords)]
-	clear(words)
-	for offset, mask := 0, uint32(len(words)-1); offset+gramBytes <= len(data); offset++ {
-		hash := hashGram(binary.LittleEndian.Uint32(data[offset:]))
-		scratch[hash/64&mask%maxFilterWords] |= 1 << (hash % 64)
-	}
+	flags, flagCount := flagPool.Get().(*[]byte), 64*min(1<<bits.Len(uint(len(data)/48)), maxFilterWords)
+	defer flagPool.Put(flags)
+	*flags = append((*flags)[:0], make([]byte, flagCount)...)
+	markGrams(*flags, search.FoldText(data))
+	words := packFlags(*flags)
 	for half := len(words) / 2; half > 0; half /= 2 {
 		setCount := 0
 		for index, word := range words[half:] {
@@ -65,7 +97,7 @@ func (f Filter) containsAll(hashes []uint32) bool {
 	return true
 }
 
-// Condition has the hashes of the grams of each literal of each clause of a pattern.
+// Condition has the bits of the grams of each literal of each clause of a pattern.
 type Condition [][][]uint32
 
 // NewCondition omits the clauses that have a literal without a gram.
@@ -77,7 +109,7 @@ func NewCondition(pattern *search.Pattern) (condition Condition) {
 		literals := make([][]uint32, len(clause))
 		for index, literal := range clause {
 			for offset := range min(len(literal)-gramBytes+1, maxGramCount) {
-				literals[index] = append(literals[index], hashGram(binary.LittleEndian.Uint32([]byte(literal[offset:][:gramBytes]))))
+				literals[index] = append(literals[index], locateFlag(hashGramAt(literal[offset:])))
 			}
 		}
 		condition = append(condition, literals)
@@ -85,8 +117,8 @@ func NewCondition(pattern *search.Pattern) (condition Condition) {
 	return condition
 }
 
-// admitsFilter returns false only if the file of filter has no match.
-func (c Condition) admitsFilter(filter Filter) bool {
+// AdmitsFilter returns false only if the file of filter has no match.
+func (c Condition) AdmitsFilter(filter Filter) bool {
 	for _, clause := range c {
 		if filter != nil && !slices.ContainsFunc(clause, filter.containsAll) {
 			return false

@@ -261,7 +261,7 @@ func (s *Shard) ListCandidates(selection *Selection, after string, maxCount int)
 			continue // it must not become through either, because another page may be incomplete there
 		}
 		live := newest.findAt(selection.Position)
-		if live != nil && live.hasText && selection.Condition.admitsFilter(live.filter) && selection.Glob.MatchPath(path) {
+		if live != nil && live.hasText && selection.Condition.AdmitsFilter(live.filter) && selection.Glob.MatchPath(path) {
 			candidates = append(candidates, Candidate{path, live.position, live.filter != nil})
 		}
 		if visitCount++; visitCount == maxVisitCount || len(candidates) == maxCount {
@@ -296,21 +296,21 @@ func (s *Shard) SelectCandidates(selection *Selection, files []protocol.StoredFi
 		if found := s.findVersion(entry.Path, entry.Version); found != nil {
 			filter = found.filter
 		}
-		if selection.Condition.admitsFilter(filter) {
+		if selection.Condition.AdmitsFilter(filter) {
 			candidates = append(candidates, Candidate{entry.Path, entry.Version, filter != nil})
 		}
 	}
 	return candidates
 }
 
-// AddContent builds the filter of entry from its verified content, if s has that version and the memory.
-func (s *Shard) AddContent(entry *change.Entry, data []byte) {
+// AddContent builds the filter of entry from its verified content, if s has that version and the memory. It returns that, or nil.
+func (s *Shard) AddContent(entry *change.Entry, data []byte) Filter {
 	s.mutex.RLock()
 	found := s.findVersion(entry.Path, entry.Version)
 	isNeeded := found != nil && found.filter == nil
 	s.mutex.RUnlock()
 	if !isNeeded || s.isOverBudget(filterBudgetPercent) {
-		return
+		return nil
 	}
 	filter := BuildFilter(data)
 	s.mutex.Lock()
@@ -319,4 +319,5 @@ func (s *Shard) AddContent(entry *change.Entry, data []byte) {
 		found.filter = filter
 		s.byteCount.Add(int64(8 * len(filter)))
 	}
+	return filter
 }
