@@ -23,7 +23,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-# None of these has a literal of five bytes.
+# None of these has a literal of four bytes.
 SCAN_PATTERNS = [r"[A-Z]{4}[a-z]{9}[0-9]{2}", r"\w+\s+\w+\s+\w+\s+\w+\s+\w+\s+\w{19}", r"[a-f]{6}[0-9]_[A-Z]"]
 
 

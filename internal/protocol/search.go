@@ -15,9 +15,9 @@ var SearchFilesCall = defineCall[SearchFiles, SearchPage](230, "SearchFiles", fu
 
 const (
 	// SearchRangeSize divides the slots into aligned ranges. The slots of one request lie in one range.
-	SearchRangeSize = 64
+	SearchRangeSize = 32
 	// SearchPageBytes is the size at which the page of a whole range ends. Its last match may exceed it.
-	SearchPageBytes = 64 << 10
+	SearchPageBytes = 32 << 10
 	// searchHedgeDelay is long, because another member may first have to build its filters.
 	searchHedgeDelay = 500 * time.Millisecond
 )

@@ -255,6 +255,9 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 			delay += max(minDialTime, c.dialer.connectDuration)
 		}
 	}
+	if progressTime := c.newest.progressTime.Load(); progressTime != nil && c.profile.UnhedgedWait > 0 {
+		age = now.Sub(*progressTime)
+	}
 	return c.profile.UnhedgedWait + delay - age, !c.profile.IsLongPoll
 }
 

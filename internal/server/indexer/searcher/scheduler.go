@@ -14,17 +14,21 @@ import (
 
 // journal/search.md has the measurements behind these values.
 const (
-	// While files were written in the last saveWindow, searches get a sustainedShare-th of the processors, after a burst of burstDuration.
+	// While changes arrived in the last saveWindow, a page takes two permits, and searches
+	// get a sustainedShare-th of the processors after a burst of burstDuration for each permit.
 	saveWindow     = time.Second
 	sustainedShare = 8
-	burstDuration  = 2 * time.Second
+	burstDuration  = time.Second
 	// maxFetchCount pages of each kind wait for the logs or the archive at a time.
 	maxFetchCount = 8
 )
 
 // scheduler keeps searches from delaying other work. They run outside the admission's permits, on at most half of the processors.
 type scheduler struct {
-	processors *semaphore.Weighted
+	processors  *semaphore.Weighted
+	permitCount int
+	// One first page and one later page wait for processors at a time, so a short search does not queue behind all pages of the scans.
+	firstPages, laterPages *semaphore.Weighted
 	// recentFetches is for positions that the index has, so that they never wait behind reads of the archive.
 	recentFetches, oldFetches *semaphore.Weighted
 	progress                  transport.QueueProgress
@@ -37,31 +41,36 @@ func newScheduler() *scheduler {
 	processorCount := runtime.GOMAXPROCS(0)
 	permitCount := max(processorCount/2, 1)
 	return &scheduler{
-		processors:    semaphore.NewWeighted(int64(permitCount)),
+		processors: semaphore.NewWeighted(int64(permitCount)), permitCount: permitCount,
+		firstPages: semaphore.NewWeighted(1), laterPages: semaphore.NewWeighted(1),
 		recentFetches: semaphore.NewWeighted(maxFetchCount), oldFetches: semaphore.NewWeighted(maxFetchCount),
 		budget: rate.NewLimiter(rate.Limit(1e6*processorCount/sustainedShare), permitCount*int(burstDuration.Microseconds())),
 	}
 }
 
 // acquirePermit keeps the caller's timeouts from expiring while the queue advances.
-func (s *scheduler) acquirePermit(ctx context.Context, permits *semaphore.Weighted) error {
-	if permits.TryAcquire(1) {
+func (s *scheduler) acquirePermit(ctx context.Context, permits *semaphore.Weighted, count int64) error {
+	if permits.TryAcquire(count) {
 		return nil
 	}
 	defer s.progress.ForwardProgress(ctx)()
-	return permits.Acquire(ctx, 1)
+	return permits.Acquire(ctx, count)
 }
 
-// releaseProcessor returns the permit once the budget covers workDuration.
-func (s *scheduler) releaseProcessor(workDuration time.Duration) {
+func (s *scheduler) hasRecentSaves() bool {
+	return time.Now().UnixNano()-s.lastWriteTime.Load() < int64(saveWindow)
+}
+
+// releaseProcessor returns count permits once the budget covers workDuration.
+func (s *scheduler) releaseProcessor(count int64, workDuration time.Duration) {
 	var delay time.Duration
-	if now := time.Now(); now.UnixNano()-s.lastWriteTime.Load() < int64(saveWindow) {
+	if now := time.Now(); s.hasRecentSaves() {
 		delay = s.budget.ReserveN(now, min(int(workDuration.Microseconds()), s.budget.Burst())).DelayFrom(now)
 	}
 	if s.progress.RecordProgress(); delay == 0 {
-		s.processors.Release(1)
+		s.processors.Release(count)
 	} else {
-		time.AfterFunc(delay, func() { s.processors.Release(1) })
+		time.AfterFunc(delay, func() { s.processors.Release(count) })
 	}
 }
 
@@ -69,14 +78,30 @@ func (s *scheduler) releaseProcessor(workDuration time.Duration) {
 type permits struct {
 	scheduler *scheduler
 	// startTime is zero without a processor.
-	startTime    time.Time
-	workDuration time.Duration
+	startTime            time.Time
+	workDuration         time.Duration
+	processorPermitCount int64
 	// fetches, if not nil, is held until the page ends, which bounds the memory of fetched content.
 	fetches *semaphore.Weighted
 }
 
+func (p *permits) startPage(ctx context.Context, isFirst bool) error {
+	queue := p.scheduler.laterPages
+	if isFirst {
+		queue = p.scheduler.firstPages
+	}
+	if err := p.scheduler.acquirePermit(ctx, queue, 1); err != nil {
+		return err
+	}
+	defer queue.Release(1)
+	return p.acquireProcessor(ctx)
+}
+
 func (p *permits) acquireProcessor(ctx context.Context) error {
-	err := p.scheduler.acquirePermit(ctx, p.scheduler.processors)
+	if p.processorPermitCount = 1; p.scheduler.hasRecentSaves() {
+		p.processorPermitCount = int64(min(2, p.scheduler.permitCount))
+	}
+	err := p.scheduler.acquirePermit(ctx, p.scheduler.processors, p.processorPermitCount)
 	if err == nil {
 		p.startTime = time.Now()
 	}
@@ -85,7 +110,7 @@ func (p *permits) acquireProcessor(ctx context.Context) error {
 
 func (p *permits) releaseProcessor() {
 	if !p.startTime.IsZero() {
-		p.scheduler.releaseProcessor(time.Since(p.startTime))
+		p.scheduler.releaseProcessor(p.processorPermitCount, time.Since(p.startTime))
 		p.workDuration, p.startTime = p.getWorkDuration(), time.Time{}
 	}
 }
@@ -95,7 +120,7 @@ func (p *permits) getWorkDuration() time.Duration { return p.workDuration + time
 // runFetch lets another page have the processor during fetch.
 func (p *permits) runFetch(ctx context.Context, fetches *semaphore.Weighted, fetch func() error) error {
 	if p.releaseProcessor(); p.fetches == nil {
-		if err := p.scheduler.acquirePermit(ctx, fetches); err != nil {
+		if err := p.scheduler.acquirePermit(ctx, fetches, 1); err != nil {
 			return err
 		}
 		p.fetches = fetches

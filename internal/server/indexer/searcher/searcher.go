@@ -129,7 +129,7 @@ func (s *Searcher) SearchPage(ctx context.Context, request *protocol.SearchFiles
 	case <-time.After(maxLoadWait):
 	}
 	defer page.permits.releaseAll()
-	if err := page.permits.acquireProcessor(ctx); err != nil {
+	if err := page.permits.startPage(ctx, request.StartAfter == ""); err != nil {
 		return nil, err
 	}
 	if page.pattern, err = s.compilePattern(page.query); err != nil {

@@ -11,44 +11,38 @@ import (
 
 // journal/search.md has the measurements behind these values.
 const (
-	gramBytes = 5
+	gramBytes = 4
 	// A filter is halved for as long as at most maxFillPercent of its bits are then set.
 	maxFillPercent = 45
 	maxFilterWords = 1 << 17
-	// maxGramCount grams of one literal are tested.
-	maxGramCount = 64
+	// Only the first maxLiteralBytes of a literal are tested.
+	maxLiteralBytes = 64
 )
 
-// Filter is a Bloom filter, with one hash function, of the 5-grams of a file. Its length is a power of two. Nil admits everything.
+// Filter is a Bloom filter, with one hash function, of the 4-grams of a file and its 8-grams of letters. Without the latter, an
+// identifier of common words would select most large files. Its length is a power of two. Nil admits everything.
 type Filter []uint64
 
-// hashGram hashes the low gramBytes of window, and ignores the case of ASCII letters.
-func hashGram(window uint64) uint32 {
-	const oddMultiplier = 0x9e3779b97f
-	return uint32((window | 0x2020202020) * (oddMultiplier << (64 - 8*gramBytes)) >> 41)
+// hashGram puts the best bits of a product first, because a small filter uses only those.
+func hashGram(gram uint64) uint32 { return uint32(bits.ReverseBytes64(gram * 0x9e3779b97f4a7c15)) }
+
+// visitGrams passes the hash of each gram of text to visit. It ignores the case of ASCII letters.
+func visitGrams(text []byte, visit func(hash uint32)) {
+	// Letters have letterBits set, as do the underscore and a few other bytes.
+	const caseBits, letterBits = 0x2020202020202020, 0x4040404040404040
+	for ; len(text) >= 8; text = text[1:] {
+		window := binary.LittleEndian.Uint64(text) | caseBits
+		if visit(hashGram(uint64(uint32(window)))); window&letterBits == letterBits {
+			visit(hashGram(window))
+		}
+	}
+	for ; len(text) >= gramBytes; text = text[1:] {
+		visit(hashGram(uint64(binary.LittleEndian.Uint32(text) | caseBits>>32)))
+	}
 }
 
-// hashGramAt is hashGram of the start of text, which has at least gramBytes.
-func hashGramAt[Text string | []byte](text Text) uint32 {
-	var window [8]byte
-	copy(window[:], text)
-	return hashGram(binary.LittleEndian.Uint64(window[:]))
-}
-
+// A filter is built with one byte for each bit, which is twice as fast as setting bits.
 var flagPool = sync.Pool{New: func() any { return new([]byte) }}
-
-// markGrams sets one byte of flags for each gram, which is twice as fast as setting bits.
-func markGrams(flags, data []byte) {
-	mask := uint32(len(flags) - 1)
-	for ; len(data) >= 8; data = data[4:] {
-		window := binary.LittleEndian.Uint64(data)
-		flags[hashGram(window)&mask], flags[hashGram(window>>8)&mask] = 1, 1
-		flags[hashGram(window>>16)&mask], flags[hashGram(window>>24)&mask] = 1, 1
-	}
-	for ; len(data) >= gramBytes; data = data[1:] {
-		flags[hashGramAt(data)&mask] = 1
-	}
-}
 
 // locateFlag returns the bit of a filter that packFlags makes of a flag.
 func locateFlag(index uint32) uint32 { return index&^63 | index&7<<3 | index>>3&7 }
@@ -67,11 +61,12 @@ func packFlags(flags []byte) []uint64 {
 
 // BuildFilter returns the filter of a file's content.
 func BuildFilter(data []byte) Filter {
-	flags, flagCount := flagPool.Get().(*[]byte), 64*min(1<<bits.Len(uint(len(data)/48)), maxFilterWords)
-	defer flagPool.Put(flags)
-	*flags = append((*flags)[:0], make([]byte, flagCount)...)
-	markGrams(*flags, search.FoldText(data))
-	words := packFlags(*flags)
+	buffer, flagCount := flagPool.Get().(*[]byte), 64*min(1<<bits.Len(uint(len(data)/48)), maxFilterWords)
+	defer flagPool.Put(buffer)
+	*buffer = append((*buffer)[:0], make([]byte, flagCount)...)
+	flags, mask := *buffer, uint32(flagCount-1)
+	visitGrams(search.FoldText(data), func(hash uint32) { flags[hash&mask] = 1 })
+	words := packFlags(flags)
 	for half := len(words) / 2; half > 0; half /= 2 {
 		setCount := 0
 		for index, word := range words[half:] {
@@ -108,9 +103,9 @@ func NewCondition(pattern *search.Pattern) (condition Condition) {
 		}
 		literals := make([][]uint32, len(clause))
 		for index, literal := range clause {
-			for offset := range min(len(literal)-gramBytes+1, maxGramCount) {
-				literals[index] = append(literals[index], locateFlag(hashGramAt(literal[offset:])))
-			}
+			visitGrams([]byte(literal[:min(len(literal), maxLiteralBytes)]), func(hash uint32) {
+				literals[index] = append(literals[index], locateFlag(hash))
+			})
 		}
 		condition = append(condition, literals)
 	}
