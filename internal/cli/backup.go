@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,13 +14,34 @@ func init() { registerCommand(groupRun, newBackupCommand) }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup", Short: "Write a checkpoint to the archive now", Args: refuseArguments, Hidden: true,
-		Long:    "Wait until a checkpoint in the archive covers the head, and print its position.",
-		Example: "  cutlog backup",
+		Use: "backup", Short: "Keep the head as a restore point in the archive", Args: refuseArguments,
+		Long: "Wait until a checkpoint covers the head and the archive has all its objects, and print its position.\n" +
+			"It stays a restore point for 7 days. The command fails while an object is known to be missing or corrupt.",
+		Example: "  cutlog backup\n  cutlog backup --verify\n  cutlog backup --list --archive s3://bucket/prefix",
 	}
-	asJSON := addJSONFlag(command)
+	asJSON, flags := addJSONFlag(command), command.Flags()
+	isList := flags.Bool("list", false, "only print the restore points")
+	archiveURL := flags.String("archive", "", "with --list, read the archive at this `URL` instead of asking the cluster")
+	isVerified := flags.Bool("verify", false, "first read every object, and verify its checksum")
+	isRebuilt := flags.Bool("rebuild", false, "declare the objects of an emptied archive lost for good, and upload them again")
+	command.MarkFlagsMutuallyExclusive("list", "verify", "rebuild")
 	setCheckpointAction(command, func(ctx context.Context, session checkpointSession) error {
-		position, err := session.sequencers.Backup(ctx, session.reportWait)
+		if *isList {
+			list, err := session.sequencers.ListRestorePoints(ctx)
+			if err != nil {
+				return err
+			}
+			return printRestorePoints(command, list, *asJSON)
+		}
+		backUp := session.sequencers.Backup
+		if *isRebuilt {
+			backUp = session.sequencers.RebuildArchive
+		} else if *isVerified {
+			if err := verifyArchive(ctx, command, session); err != nil {
+				return err
+			}
+		}
+		position, err := backUp(ctx, session.reportWait)
 		if err != nil {
 			return err
 		}
@@ -28,7 +50,34 @@ func newBackupCommand() *cobra.Command {
 		}
 		return printText(command, "%d\n", position)
 	})
+	runOnCluster := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !flags.Changed("archive") {
+			return runOnCluster(command, arguments)
+		} else if !*isList {
+			return newUsageError("--archive needs --list; `cutlog cluster set-archive` gives a cluster its archive")
+		}
+		return printArchivedRestorePoints(command, *archiveURL, *asJSON)
+	}
 	return command
+}
+
+// verifyArchive warns of the damage that the scrub finds. The backup that follows fails unless that can be repaired.
+func verifyArchive(ctx context.Context, command *cobra.Command, session checkpointSession) error {
+	if err := session.sequencers.ScrubArchive(ctx, session.reportWait); err != nil {
+		return err
+	}
+	list, err := session.sequencers.ListRestorePoints(ctx)
+	if err != nil {
+		return err
+	}
+	for _, point := range describeRestorePoints(list) {
+		if point.IsDamaged {
+			command.PrintErrf("cutlog: the checkpoint of %s at position %d is damaged, and cannot be restored\n",
+				point.Time.Format(time.RFC3339), point.Position)
+		}
+	}
+	return nil
 }
 
 // checkpointSession is what backup and gc work with.

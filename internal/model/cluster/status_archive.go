@@ -9,6 +9,8 @@ type ArchiveStatus struct {
 	CheckpointNumber     uint64 `json:"checkpoint_number"`
 	CheckpointPosition   uint64 `json:"checkpoint_position"`
 	CheckpointAgeSeconds uint64 `json:"checkpoint_age_seconds"`
+	// Damage names a missing or corrupt object of the last checkpoint, or is empty.
+	Damage string `json:"damage,omitempty"`
 
 	// Only the leader knows the remaining fields.
 
@@ -27,6 +29,7 @@ func (s *ArchiveStatus) Code(c *codec.Coder) {
 	for _, field := range []*uint64{&s.CheckpointNumber, &s.CheckpointAgeSeconds, &s.LagSeconds} {
 		codec.Uint(c, field)
 	}
+	c.String(&s.Damage)
 	c.String(&s.LastFailure)
 	c.String(&s.CollectionWaitsFor)
 }

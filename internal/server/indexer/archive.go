@@ -71,6 +71,9 @@ func (r *slotReader) runSlotJob(ctx context.Context, job archive.Job, result *pr
 	if missing, isMissing := errors.AsType[*logquery.NoCopyError](err); isMissing {
 		result.MissingShard = missing.Shard
 	}
+	if errors.Is(err, slotstore.ErrNeedsArchive) || errors.Is(err, logquery.ErrTrimmed) {
+		return fmt.Errorf("%w: %w", archive.ErrNoLocalCopy, err)
+	}
 	return err
 }
 

@@ -97,7 +97,7 @@ func (f *archiveFixture) writeCheckpoint(head change.Head) (result protocol.Arch
 	tracker.Offer(checkpoint.Checkpoint{Number: job.Attempt, Head: head, Manifest: manifest})
 	catalog, err = tracker.LoadCatalog(f.Context())
 	require.NoError(f, err)
-	return result, target.DeleteOrphans(f.Context(), catalog, nil)
+	return result, target.DeleteOrphans(f.Context(), catalog.Number, catalog.Checkpoint)
 }
 
 func (f *archiveFixture) runJob(ctx context.Context, job archive.Job, result *protocol.ArchiveResult) error {

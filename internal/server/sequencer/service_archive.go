@@ -8,18 +8,21 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/server/archive"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 )
 
-const checkpointIntervalVariable = "CUTLOG_CHECKPOINT_INTERVAL"
-
-// readCheckpointInterval returns 0 for the default.
-func readCheckpointInterval() (time.Duration, error) {
-	text := os.Getenv(checkpointIntervalVariable)
-	interval, err := time.ParseDuration(text)
-	if text != "" && (err != nil || interval <= 0) {
-		return 0, fmt.Errorf("%s is %q, expected a positive duration such as 20s", checkpointIntervalVariable, text)
+// readLimits returns the limits that the environment sets.
+func readLimits() (limits controller.Limits, _ error) {
+	for variable, interval := range map[string]*time.Duration{
+		"CUTLOG_CHECKPOINT_INTERVAL": &limits.CheckpointInterval, "CUTLOG_RESTORE_POINT_INTERVAL": &limits.RestorePointInterval,
+	} {
+		if text := os.Getenv(variable); text != "" {
+			if *interval, _ = time.ParseDuration(text); *interval < time.Millisecond { // an error gives 0
+				return limits, fmt.Errorf("%s is %q, expected a positive duration such as 20s", variable, text)
+			}
+		}
 	}
-	return interval, nil
+	return limits, nil
 }
 
 // startArchiveTask implements sequencing.Config.StartArchiveTask.

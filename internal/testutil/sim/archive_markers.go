@@ -7,18 +7,20 @@ import (
 	"strings"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// writeMarkerOfCopy appends the marker of another cluster with the same history ID, which continues the last marked checkpoint.
+// writeMarkerOfCopy appends one or two markers of another cluster with the same history ID, which continues the last marked checkpoint.
 func (s *simulation) writeMarkerOfCopy() {
-	previous := s.checkpoints.marked.Checkpoint
-	marker := previous
-	marker.Number++
-	marker.SetPredecessor(previous)
+	marker := checkpoint.Marker{Checkpoint: s.checkpoints.marked.Checkpoint}
 	s.archive.isAhead = true
-	panicOnError(s.checkpoints.getStore().WriteMarker(context.Background(), marker))
+	for range 1 + s.random.IntN(2) { // the second frees the key of the first
+		marker.SetPredecessor(marker.Checkpoint)
+		marker.Number++
+		panicOnError(s.checkpoints.getStore().WriteMarker(context.Background(), marker))
+	}
 }
 
 // raceWithCopy ends a run with a copy of the cluster that writes its marker during an attempt. That marker must stay the newest.

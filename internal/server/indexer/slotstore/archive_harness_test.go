@@ -64,7 +64,7 @@ func (l *testLeader) commitCheckpoint(ctx context.Context, store *Store, positio
 		return err
 	}
 	l.committed = catalog
-	return archived.DeleteOrphans(ctx, l.committed, nil)
+	return archived.DeleteOrphans(ctx, l.committed.Number, l.committed.Checkpoint)
 }
 
 func (l *testLeader) listEntries(t testing.TB) []checkpoint.Entry {

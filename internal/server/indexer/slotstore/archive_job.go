@@ -46,9 +46,12 @@ func (s *Store) RunArchiveJob(ctx context.Context, job archive.Job, fetch FetchF
 	if err := j.uploadLayers(); err != nil {
 		return err
 	}
-	if j.Catalog.CollectedGeneration < j.Retention.Generation {
+	if needsCollection := j.Catalog.CollectedGeneration < j.Retention.Generation; needsCollection || job.IsArchiveDamaged {
 		s.cancelRewrite()
-		j.removeReservations()
+		if j.removeReservations(); job.IsArchiveDamaged { // a lost table would fail every checkpoint
+			result.IsCollected = !needsCollection
+			return nil
+		}
 		if err := j.prepareCollection(); err != nil {
 			return err
 		}

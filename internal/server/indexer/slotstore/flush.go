@@ -82,8 +82,10 @@ func (s *Store) repeatWork(ctx context.Context, signal <-chan struct{}, work fun
 
 func (s *Store) runFlushes(ctx context.Context) {
 	s.repeatWork(ctx, s.flushSignal, func(pacer *pacer) (err error) {
-		s.evictCoveredTables(s.measureBudget().GetTrimBytes())
-		s.evictContent()
+		if s.options.Archive == nil || !s.options.Archive.IsTrimmingHeld() {
+			s.evictCoveredTables(s.measureBudget().GetTrimBytes())
+			s.evictContent()
+		}
 		for start := time.Now(); err == nil && time.Since(start) < pollInterval; {
 			selected := s.selectFlushes()
 			if len(selected) == 0 {

@@ -21,7 +21,7 @@ func (s *Store) applyFloors(ctx context.Context) (err error) {
 		// If the disk is too full for this, the earlier floors may still free some of it.
 		err = s.writeFloors(&floorsFile{*offered, s.GetPurgedGeneration()})
 	}
-	if floors := s.GetFloors(); floors.Checkpoint != 0 {
+	if floors := s.GetFloors(); floors.Checkpoint != 0 && (s.options.IsTrimmingHeld == nil || !s.options.IsTrimmingHeld()) {
 		if err = errors.Join(err, s.trimFiles(ctx, s.isShortOfSpace)); err != nil {
 			return err
 		}

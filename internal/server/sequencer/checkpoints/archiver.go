@@ -16,13 +16,15 @@ import (
 const (
 	// maxRetryShift limits the delay after a failure to 6.4 s.
 	maxRetryShift = 6
+	// After suspectFailureCount failures of a step, the cause may be a lost object.
+	suspectFailureCount = 3
 )
 
 // ErrBehindArchive stops a leader whose Raft log has lost a checkpoint that the archive proves to be committed.
 var ErrBehindArchive = errors.New("the sequencers' state is older than the archive")
 
 // Archiver is the leader's soft state about one archive. It runs one cycle at a time: verify the archive, write a missing marker,
-// and if a checkpoint is due, run an attempt and write its marker. The deletion of orphans runs beside the cycles.
+// and if a checkpoint is due, run an attempt and write its marker. The sweeper and the scrubber run beside the cycles.
 type Archiver struct {
 	*controller.Term
 	checkpoints *Controller
@@ -33,21 +35,29 @@ type Archiver struct {
 	attempt *checkpointAttempt
 	// isVerified means that a cycle of this term has compared the archive with the state.
 	isVerified bool
-	// marked is the catalog of the last checkpoint that this term has seen committed, and so with a marker.
-	marked *checkpoint.Catalog
-	// backupGoal is the highest checkpoint number that a backup waits for.
-	backupGoal  uint64
+	// marked is the last checkpoint that this term has seen committed, at markedAt.
+	marked   checkpoint.Marker
+	markedAt time.Duration
+	// catalog is the last that an attempt has read.
+	catalog *checkpoint.Catalog
+	// backupGoal is the highest checkpoint number that a backup waits for, or 0.
+	backupGoal uint64
+	// mayReclaim lets the next cycle write to an emptied archive.
+	mayReclaim  bool
 	nextAttempt time.Duration
 	// marked has every change from before coveredAt.
 	coveredAt time.Duration
 	retry     retryState
 
-	isDeleting bool
-	// swept is the last catalog whose orphans were deleted, or nil.
-	swept *checkpoint.Catalog
-	// purgedGeneration is the last generation for which orphans were deleted after all running nodes had purged it.
-	purgedGeneration uint64
-	deletionRetry    retryState
+	sweeper   sweeper
+	scrubber  scrubber
+	rebuilder rebuilder
+}
+
+func newArchiver(c *Controller) *Archiver {
+	a := &Archiver{Term: c.Term, checkpoints: c, url: c.State.View.ArchiveURL, catalog: new(checkpoint.Catalog), coveredAt: c.Now}
+	a.sweeper.archiver, a.scrubber.archiver, a.rebuilder.archiver = a, a, a
+	return a
 }
 
 // retryState spaces the repetitions of a step that fails. The zero value follows a success.
@@ -62,7 +72,9 @@ func (a *Archiver) recordFailure(retry *retryState, failure string) {
 		a.Logger.Warn("a step of a checkpoint failed, and will be repeated", "error", failure)
 	}
 	retry.failure, retry.retryAt = failure, a.Now+round.RenewInterval<<min(retry.failureCount, maxRetryShift)
-	retry.failureCount++
+	if retry.failureCount++; retry.failureCount == suspectFailureCount && retry != &a.scrubber.retry {
+		a.scrubber.suspectDamage()
+	}
 	a.Totals.CheckpointFailures++
 }
 
@@ -77,10 +89,16 @@ func (a *Archiver) tick() {
 		a.verifyArchive()
 	}
 	a.advanceAttempt()
-	a.deleteOrphans()
+	// A check of the archive would take the objects that a concurrent deletion removes for lost.
+	if a.marked.Number != 0 && !a.sweeper.isRunning && !a.scrubber.isChecking {
+		if a.sweeper.tick(); !a.sweeper.isRunning {
+			a.scrubber.startCheck()
+		}
+	}
+	a.scrubber.readFiles()
 }
 
-// hasUnfinishedCommit reports whether a checkpoint is prepared, or this term has yet to load the committed one.
+// hasUnfinishedCommit reports whether a checkpoint is prepared, or this term has yet to confirm the committed one.
 func (a *Archiver) hasUnfinishedCommit() bool {
 	return a.State.IsPrepared() || a.marked.Number < a.State.Committed.Number
 }
@@ -91,8 +109,15 @@ func (a *Archiver) isCovered() bool {
 }
 
 func (a *Archiver) isAttemptDue() bool {
-	isAwaited := a.marked.Number < a.backupGoal || a.marked.CollectedGeneration < a.State.View.Retention.Generation
-	return isAwaited || a.Now >= a.nextAttempt && !a.isCovered()
+	retention, points := &a.State.View.Retention, &a.marked.RestorePoints
+	isCollecting := a.marked.CollectedGeneration < retention.Generation || points.PurgeGeneration < retention.PurgeGeneration
+	isAwaited := a.backupGoal != 0 || isCollecting
+	if a.State.Damage.AffectsLastCheckpoint() {
+		isAwaited = a.rebuilder.isDue()
+	}
+	// An idle cluster too must expire its restore points.
+	isPointDue := a.marked.Number != 0 && points.IsHourlyDue(a.Now-a.markedAt, a.Limits.RestorePointInterval)
+	return isAwaited || a.Now >= a.nextAttempt && (isPointDue || !a.isCovered())
 }
 
 // runStep runs a task of the cycle, and then next. A failure ends the cycle.
@@ -135,15 +160,40 @@ func (a *Archiver) endCycle(err error) {
 func (a *Archiver) verifyArchive() {
 	view, known := a.State.View, a.State.CheckpointState
 	var marker checkpoint.Checkpoint
+	isMarkerLost := false
 	fetchMarker := func(ctx context.Context, store archive.Store) (err error) {
-		if marker, err = store.ReadOwnMarker(ctx, view.HistoryID, known.Committed.MarkerNumber, known.HasCheckpoint()); err != nil {
-			return err
+		if marker, err = store.ReadOwnMarker(ctx, view.HistoryID, known.Committed.MarkerNumber, known.HasCheckpoint()); err == nil {
+			err = store.Claim(ctx, view)
 		}
-		return store.Claim(ctx, view)
+		if isMarkerLost = known.HasCheckpoint() && (errors.Is(err, archive.ErrEmptied) || errors.Is(err, archive.ErrChecksum)); isMarkerLost {
+			return nil
+		}
+		return err
 	}
 	a.runStep("the check of the archive's identity and marker", fetchMarker, func() {
 		// Without the read, a deposed leader would stop at the marker of its successor.
-		a.Raft.ReadIndex(a.makeStepCallback(func() { a.compareMarker(marker) }))
+		a.Raft.ReadIndex(a.makeStepCallback(func() {
+			if isMarkerLost {
+				a.rewriteMarker()
+			} else {
+				a.compareMarker(marker)
+			}
+		}))
+	})
+}
+
+// rewriteMarker ends a cycle. The objects that were lost with the marker are left to the scrubber.
+func (a *Archiver) rewriteMarker() {
+	view, marker, isForced := a.State.View, a.State.GetLastMarker(), a.mayReclaim
+	a.mayReclaim = false
+	write := func(ctx context.Context, store archive.Store) error {
+		return store.RewriteMarker(ctx, view, marker, isForced)
+	}
+	a.runStep(a.step, write, func() {
+		a.Logger.Warn("the archive had lost its commit marker, which was written again", "checkpoint", marker.Number)
+		a.isVerified = false
+		a.scrubber.requestCheck()
+		a.endCycle(nil)
 	})
 }
 
@@ -155,7 +205,7 @@ func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 			ErrBehindArchive, a.url, marker.Number, marker.Head.Position, committed.Number, committed.Head.Position))
 		return
 	}
-	a.isVerified = true
+	a.isVerified, a.mayReclaim = true, false
 	switch view := a.State.View; {
 	case a.hasUnfinishedCommit():
 		a.writeMarker(a.coveredAt)
@@ -170,46 +220,18 @@ func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 }
 
 // writeMarker ends a cycle with the commit of the prepared checkpoint, which has every change from before coveredAt.
-// Without one it repeats both steps for the committed checkpoint, which changes nothing but loads its catalog.
+// Without one it repeats both steps for the committed checkpoint, which changes nothing.
 func (a *Archiver) writeMarker(coveredAt time.Duration) {
-	marker, catalog := a.State.Committed.Checkpoint, a.marked
-	if a.State.IsPrepared() {
-		marker = a.State.Begun.Checkpoint
-	}
-	write := func(ctx context.Context, store archive.Store) (err error) {
-		if catalog, err = store.ReadCatalog(ctx, marker, catalog); err != nil {
-			return err
-		}
-		return store.WriteMarker(ctx, marker)
-	}
+	marker := a.State.GetLastMarker()
+	write := func(ctx context.Context, store archive.Store) error { return store.WriteMarker(ctx, marker) }
 	a.runStep("the upload of the commit marker", write, func() {
-		a.proposeStep(&state.Command{Kind: state.CommandCommitCheckpoint, Checkpoint: &marker}, func() {
-			a.marked, a.coveredAt = catalog, max(a.coveredAt, coveredAt)
+		a.proposeStep(&state.Command{Kind: state.CommandCommitCheckpoint, Checkpoint: &marker.Checkpoint}, func() {
+			a.marked, a.markedAt, a.coveredAt = marker, a.Now, max(a.coveredAt, coveredAt)
+			if _, found := a.findBackup(a.backupGoal); found {
+				a.backupGoal = 0
+			}
+			a.rebuilder.recordCommit()
 			a.endCycle(nil)
 		})
-	})
-}
-
-// deleteOrphans follows each marker. It lists the whole archive once more when all nodes have purged
-// a generation, because until then a job of an earlier attempt could still upload expired data.
-func (a *Archiver) deleteOrphans() {
-	if a.isDeleting || a.marked.Number == 0 || a.Now < a.deletionRetry.retryAt {
-		return
-	}
-	catalog, swept, generation := a.marked, a.swept, a.purgedGeneration
-	if generation < catalog.CollectedGeneration && len(a.listUnpurgedNodes(catalog.CollectedGeneration)) == 0 {
-		swept, generation = nil, catalog.CollectedGeneration
-	}
-	if swept == catalog {
-		return
-	}
-	a.isDeleting = true
-	run := func(ctx context.Context, store archive.Store) error { return store.DeleteOrphans(ctx, catalog, swept) }
-	a.checkpoints.startTask(run, func(err error) {
-		if a.isDeleting = false; err != nil {
-			a.recordFailure(&a.deletionRetry, "the deletion of unnamed objects failed: "+err.Error())
-		} else {
-			a.swept, a.purgedGeneration, a.deletionRetry = catalog, generation, retryState{}
-		}
 	})
 }

@@ -20,6 +20,9 @@ type checkpointAttempt struct {
 	// planned gets its hashes from the resolvers, and the rest after the jobs.
 	planned   checkpoint.Checkpoint
 	startedAt time.Duration
+	// base is the checkpoint that the jobs continue. In a rebuild it precedes the last one.
+	base      checkpoint.Checkpoint
+	isRebuild bool
 	// archived lacks the logs.
 	archived state.Archived
 
@@ -48,12 +51,18 @@ func (a *Archiver) startAttempt() {
 	}
 	started.planned.StartUnixMilliseconds, started.planned.RetentionGeneration = a.GetUnixMilliseconds(), view.Retention.Generation
 	started.isHeadAgreed = started.planned.Head.Position == 0 // an empty history needs no job
+	if started.base, started.isRebuild = a.marked.Checkpoint, a.rebuilder.isDue(); started.isRebuild {
+		started.base = *a.rebuilder.base
+	}
 	a.attempt, a.nextAttempt = started, a.Now+a.Limits.CheckpointInterval
 }
 
 func (a *Archiver) advanceAttempt() {
 	switch current := a.attempt; {
 	case current == nil || current.isFinishing:
+	case !current.isRebuild && a.rebuilder.isDue(), current.isRebuild && !a.rebuilder.isBase(current.base):
+		a.nextAttempt = 0
+		a.endCycle(nil)
 	case !current.isHeadAgreed:
 		a.queryHeads()
 	case len(current.jobs) > 0:
@@ -64,15 +73,18 @@ func (a *Archiver) advanceAttempt() {
 }
 
 func (a *Archiver) finishAttempt() {
-	current, previous, view, storage := a.attempt, a.marked, a.State.View, a.Storage
+	current, previous, view, storage := a.attempt, a.catalog, a.State.View, a.Storage
 	planned, archived, jobEdit := current.planned, current.archived, current.edit
-	if planned.CollectedGeneration = previous.CollectedGeneration; current.isCollected {
+	if planned.CollectedGeneration = current.base.CollectedGeneration; current.isCollected {
 		planned.CollectedGeneration = planned.RetentionGeneration
 	}
-	planned.SetPredecessor(previous.Checkpoint)
+	planned.SetPredecessor(a.marked.Checkpoint)
 	evictions := evictionUpload{Environment: a.Environment, attempt: planned.Number, last: archived.EvictionCount}
 	upload := func(ctx context.Context, store archive.Store) error {
 		err := store.CheckShared(ctx, view)
+		if err == nil {
+			previous, err = store.ReadCatalog(ctx, current.base, previous)
+		}
 		if err == nil {
 			jobEdit, err = evictions.uploadFiles(ctx, store, previous, jobEdit)
 		}
@@ -86,7 +98,14 @@ func (a *Archiver) finishAttempt() {
 	}
 	a.step, current.isFinishing = "the upload of the manifest", true
 	prepare := a.makeStepCallback(func() {
-		a.proposeStep(&state.Command{Kind: state.CommandPrepareCheckpoint, Checkpoint: &planned}, func() { a.writeMarker(current.startedAt) })
+		a.catalog = previous
+		points := a.marked.RestorePoints.Advance(checkpoint.PointPlan{
+			Next: planned, Elapsed: a.Now - a.markedAt, Interval: a.Limits.RestorePointInterval,
+			IsBackup: a.isBackupDue(current), IsRebuilt: current.isRebuild,
+			PurgeGeneration: a.State.View.Retention.PurgeGeneration, Damaged: a.State.Damage.Points,
+		})
+		command := &state.Command{Kind: state.CommandPrepareCheckpoint, Checkpoint: &planned, RestorePoints: points}
+		a.proposeStep(command, func() { a.writeMarker(current.startedAt) })
 	})
 	a.checkpoints.startTask(upload, func(err error) {
 		if err == nil || errors.Is(err, archive.ErrNotShared) {

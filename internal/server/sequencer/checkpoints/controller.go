@@ -4,7 +4,6 @@ package checkpoints
 import (
 	"context"
 
-	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
@@ -46,7 +45,7 @@ func (c *Controller) GetArchiver() *Archiver {
 		return nil
 	}
 	if c.Archiver == nil || c.Archiver.url != view.ArchiveURL {
-		c.Archiver = &Archiver{Term: c.Term, checkpoints: c, url: view.ArchiveURL, marked: new(checkpoint.Catalog), coveredAt: c.Now}
+		c.Archiver = newArchiver(c)
 	}
 	return c.Archiver
 }

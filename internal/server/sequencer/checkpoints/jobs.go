@@ -30,11 +30,14 @@ type job struct {
 	retry retryState
 	// lackingMembers have failed on a record that no log server has.
 	lackingMembers []cluster.NodeID
+	// trimmedNodes have failed in a rebuild on data that they have trimmed.
+	trimmedNodes []cluster.NodeID
 }
 
 func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluster.AcceptedLosses) {
 	a.Sender.Send(protocol.AddressOf(node), &protocol.ArchiveJob{
-		JobID: id, Previous: a.marked.Checkpoint, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention, AcceptedLosses: losses,
+		JobID: id, Previous: a.attempt.base, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention, AcceptedLosses: losses,
+		IsRebuild: a.attempt.isRebuild, IsArchiveDamaged: a.State.Damage.AffectsLastCheckpoint(), HoldsTrimming: a.State.Damage.HoldsTrimming(),
 	})
 }
 
@@ -163,7 +166,9 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 		failed := current.jobs[index]
 		remedy := a.recordMissingRecord(failed, from, result)
 		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s%s", a.describeJob(failed), result.Failure, remedy))
-		a.unassignJob(failed)
+		if a.unassignJob(failed); current.isRebuild {
+			a.rebuilder.recordJobFailure(failed, from, result)
+		}
 	default:
 		current.jobs[index].unansweredCount = 0
 	}

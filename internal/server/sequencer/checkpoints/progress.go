@@ -44,38 +44,26 @@ func (a *Archiver) DescribeCheckpointWait() string {
 	return cmp.Or(a.step, "the next checkpoint")
 }
 
-// DescribeCollectionWait returns "" if neither the archive nor a running node holds what generation has expired.
+// DescribeCollectionWait returns "" if neither the last checkpoint nor a running node holds what generation has expired,
+// and no object of the archive holds what it, or an earlier one, has purged.
 func (a *Archiver) DescribeCollectionWait(generation uint64) string {
+	purgeGeneration := min(generation, a.State.View.Retention.PurgeGeneration)
+	isPending := a.marked.CollectedGeneration < generation || a.marked.RestorePoints.PurgeGeneration < purgeGeneration
 	switch unpurged := a.listUnpurgedNodes(generation); {
-	case a.marked.CollectedGeneration < generation:
+	case isPending && a.State.Damage.AffectsLastCheckpoint():
+		return "a rebuild, because " + a.DescribeDamage()
+	case isPending:
 		return a.DescribeCheckpointWait()
 	case len(unpurged) > maxListedNodes:
 		return fmt.Sprintf("%d nodes to delete their expired data", len(unpurged))
 	case len(unpurged) > 0:
 		return a.FormatNodeNames(unpurged) + " to delete expired data"
-	case a.purgedGeneration >= generation:
+	case a.sweeper.purgedGeneration >= purgeGeneration:
 		return ""
-	case a.deletionRetry.failure != "":
-		return "a retry, because " + a.deletionRetry.failure
+	case a.sweeper.retry.failure != "":
+		return "a retry, because " + a.sweeper.retry.failure
 	}
 	return "the deletion of expired objects from the archive"
-}
-
-// PollBackup serves protocol.PollBackup.
-func (a *Archiver) PollBackup(requestedGoal uint64) *protocol.Progress {
-	// Even an idle cluster writes a new checkpoint, which proves that the archive still works.
-	goal := a.State.LastAttempt + 1
-	if requestedGoal != 0 {
-		goal = min(goal, requestedGoal)
-	} else if a.State.IsUnchanged && a.State.Begun.Number != 0 {
-		goal = a.State.Begun.Number
-	}
-	a.backupGoal = max(a.backupGoal, goal)
-	progress := &protocol.Progress{Goal: goal, Position: a.marked.Head.Position}
-	if a.marked.Number < goal {
-		progress.WaitsFor = a.DescribeCheckpointWait()
-	}
-	return progress
 }
 
 // PollCollection serves protocol.PollCollection.
@@ -87,4 +75,7 @@ func (a *Archiver) PollCollection(generation uint64) *protocol.Progress {
 func (a *Archiver) GetLag() time.Duration { return a.Now - a.coveredAt }
 
 // GetDeletionFailure returns "" unless the last deletion of orphans failed.
-func (a *Archiver) GetDeletionFailure() string { return a.deletionRetry.failure }
+func (a *Archiver) GetDeletionFailure() string { return a.sweeper.retry.failure }
+
+// GetScrubFailure returns "" unless the last step of the scrub could not reach the archive.
+func (a *Archiver) GetScrubFailure() string { return a.scrubber.retry.failure }

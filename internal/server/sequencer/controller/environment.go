@@ -64,7 +64,7 @@ func (t *Term) HasEnded() bool { return t.ServingTerm != t }
 
 // Totals counts events since the start of the process.
 type Totals struct {
-	LeaderChanges, Recoveries, Replacements, CheckpointFailures uint64
+	LeaderChanges, Recoveries, Replacements, CheckpointFailures, ScrubbedBytes uint64
 }
 
 // Propose calls done, which may be nil, when proposed is applied in this term. It fails if Raft refuses the proposal.

@@ -37,6 +37,8 @@ const (
 	// DefaultCheckpointInterval separates the starts of two attempts. The loss of the whole cluster
 	// loses at most the saves of one interval and one attempt, so an attempt has 30 s before that reaches a minute.
 	DefaultCheckpointInterval = 20 * time.Second
+	// defaultRestorePointInterval separates the hourly restore points. Their lifetimes, the grace period and the scrub scale with it.
+	defaultRestorePointInterval = time.Hour
 )
 
 // Limits bound a sequencer's memory, messages and work per tick. The zero value of a field selects the constant
@@ -48,7 +50,7 @@ type Limits struct {
 	TrimPositionPageCount, TrimmedRowCount, RetainedCuts int
 	IdleLogCount, EvictedLogCount, ArchivedLogCount      int
 	// JobTimeout is how long an upload runs before another node gets it too.
-	CheckpointInterval, JobTimeout time.Duration
+	CheckpointInterval, JobTimeout, RestorePointInterval time.Duration
 }
 
 // ApplyDefaults replaces each zero field.
@@ -69,6 +71,7 @@ func (l *Limits) ApplyDefaults() {
 		TrimmedRowCount:       cmp.Or(l.TrimmedRowCount, maxTrimmedRowCount),
 		RetainedCuts:          cmp.Or(l.RetainedCuts, maxRetainedCuts),
 		CheckpointInterval:    cmp.Or(l.CheckpointInterval, DefaultCheckpointInterval),
+		RestorePointInterval:  cmp.Or(l.RestorePointInterval, defaultRestorePointInterval),
 		JobTimeout:            cmp.Or(l.JobTimeout, DefaultCheckpointInterval),
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/checkpoints"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
@@ -26,7 +27,7 @@ func TestCopyWithHigherAttemptNumberCannotReplaceMarker(t *testing.T) {
 	original.Number++
 	original.SetPredecessor(shared)
 	require.Greater(t, h.waitForLeader().env.State.Begun.Number, original.Number)
-	require.NoError(t, h.getStore().WriteMarker(t.Context(), original))
+	require.NoError(t, h.getStore().WriteMarker(t.Context(), checkpoint.Marker{Checkpoint: original}))
 
 	h.confirmVoters(h.views.Get().ListVoters()...)
 	h.editResult, h.expectedError = nil, checkpoints.ErrBehindArchive

@@ -58,9 +58,12 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 	case CommandBeginAttempt:
 		s.beginAttempt(store)
 	case CommandPrepareCheckpoint:
-		s.prepareCheckpoint(store, *applied.Checkpoint)
+		s.prepareCheckpoint(store, *applied.Checkpoint, applied.RestorePoints)
 	case CommandCommitCheckpoint:
 		s.commitCheckpoint(store, *applied.Checkpoint)
+	case CommandRecordDamage:
+		s.Damage = applied.Damage
+		s.writeCheckpointState(store)
 	case CommandTrim:
 		s.trimRows(store, applied)
 	case CommandRecordAge:

@@ -70,7 +70,7 @@ func (a *Archived) MakeRows(view *cluster.View, restored checkpoint.Checkpoint) 
 	addRow([]byte{prefixCounters}, &a.Counters)
 	addRow([]byte{prefixAges}, &a.Ages)
 	addRow([]byte{prefixCheckpoint}, &CheckpointState{
-		LastAttempt: restored.Number, Committed: Coverage{Checkpoint: restored, LastSegment: a.LastSegment},
+		LastAttempt: restored.Number, Committed: Coverage{Marker: checkpoint.NewRestoredMarker(restored), LastSegment: a.LastSegment},
 		TrimmedCut: a.LastCut, TrimmedPosition: a.LastPosition, TrimmedCheckpoint: restored.Number,
 	})
 	addRow([]byte{prefixEvictions}, &a.EvictionCounters)

@@ -14,7 +14,7 @@ import (
 
 // Coverage is a checkpoint, or the attempt at one, with the records that it covers.
 type Coverage struct {
-	checkpoint.Checkpoint
+	checkpoint.Marker
 	// LastSegment was the newest segment at the checkpoint's position.
 	LastSegment protocol.SegmentID
 	// TrimPositions has the cuts of the segments that were live then. Each shard's are a row of their own.
@@ -23,7 +23,7 @@ type Coverage struct {
 
 // Code implements codec.Value.
 func (v *Coverage) Code(c *codec.Coder) {
-	v.Checkpoint.Code(c)
+	v.Marker.Code(c)
 	codec.Uint(c, &v.LastSegment)
 }
 
@@ -60,6 +60,8 @@ type CheckpointState struct {
 	IsUnchanged bool
 	// The cuts through TrimmedCut, which ends at TrimmedPosition, are deleted. Checkpoint TrimmedCheckpoint covers all that is deleted.
 	TrimmedCut, TrimmedPosition, TrimmedCheckpoint uint64
+	// Damage is the result of the last check of the archive.
+	Damage checkpoint.Damage
 }
 
 // Code implements codec.Value.
@@ -67,6 +69,7 @@ func (p *CheckpointState) Code(c *codec.Coder) {
 	p.Begun.Code(c)
 	p.Committed.Code(c)
 	c.Bool(&p.IsUnchanged)
+	p.Damage.Code(c)
 	for _, field := range []*uint64{&p.LastAttempt, &p.TrimmedCut, &p.TrimmedPosition, &p.TrimmedCheckpoint} {
 		codec.Uint(c, field)
 	}
@@ -77,6 +80,14 @@ func (p *CheckpointState) IsPrepared() bool { return p.Begun.MarkerNumber != 0 }
 
 // HasCheckpoint reports whether any checkpoint is prepared or committed.
 func (p *CheckpointState) HasCheckpoint() bool { return p.IsPrepared() || p.Committed.Number != 0 }
+
+// GetLastMarker returns that of the prepared checkpoint if there is one, and else that of the committed one.
+func (p *CheckpointState) GetLastMarker() checkpoint.Marker {
+	if p.IsPrepared() {
+		return p.Begun.Marker
+	}
+	return p.Committed.Marker
+}
 
 // IncludesMarker reports whether the archive's newest marker is that of the committed or of the prepared checkpoint.
 func (p *CheckpointState) IncludesMarker(marker checkpoint.Checkpoint) bool {
@@ -136,9 +147,9 @@ func (s *State) beginAttempt(store raftstore.Transaction) {
 }
 
 // prepareCheckpoint does nothing unless proposed is the first result of the attempt that began last.
-func (s *State) prepareCheckpoint(store raftstore.Transaction, proposed checkpoint.Checkpoint) {
+func (s *State) prepareCheckpoint(store raftstore.Transaction, proposed checkpoint.Checkpoint, points checkpoint.RestorePoints) {
 	if proposed.Number == s.Begun.Number && !s.IsPrepared() {
-		s.Begun.Checkpoint = proposed
+		s.Begun.Checkpoint, s.Begun.RestorePoints = proposed, points
 		s.writeCheckpointState(store)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 func prepareAndCommit(s *State, store mapStore, result checkpoint.Checkpoint) {
 	result.SetPredecessor(s.Committed.Checkpoint)
-	s.prepareCheckpoint(store, result)
+	s.prepareCheckpoint(store, result, checkpoint.RestorePoints{})
 	s.commitCheckpoint(store, result)
 }
 
@@ -24,7 +24,7 @@ func TestPreparedCheckpointIsNeverAbandoned(t *testing.T) {
 	prepared := checkpoint.Checkpoint{Number: 1, MarkerNumber: 1}
 	s.beginAttempt(store)
 	s.commitCheckpoint(store, prepared)
-	s.prepareCheckpoint(store, prepared)
+	s.prepareCheckpoint(store, prepared, checkpoint.RestorePoints{})
 	s.beginAttempt(store)
 	require.NotNil(t, s.setView(store, &cluster.View{ArchiveURL: "s3://other"}))
 	require.Zero(t, s.Committed)

@@ -32,6 +32,7 @@ const (
 	CommandCommitCheckpoint
 	CommandTrim
 	CommandPrepareCheckpoint
+	CommandRecordDamage CommandKind = 19
 )
 
 // CommandRecordAge advances the AgeClock.
@@ -75,7 +76,9 @@ type Command struct {
 	DropsUncut    bool
 	ShortSegments []protocol.SegmentTail
 
-	Checkpoint *checkpoint.Checkpoint
+	Checkpoint    *checkpoint.Checkpoint
+	RestorePoints checkpoint.RestorePoints
+	Damage        checkpoint.Damage
 	// Cut, which ends at position, is the last that CommandTrim deletes, or 0.
 	Cut         uint64
 	SegmentKeys []SegmentKey
@@ -160,7 +163,11 @@ func (m *Command) codeFields(c *codec.Coder) {
 		if c.IsDecoding() {
 			m.Checkpoint = new(checkpoint.Checkpoint)
 		}
-		m.Checkpoint.Code(c)
+		if m.Checkpoint.Code(c); m.Kind == CommandPrepareCheckpoint {
+			m.RestorePoints.Code(c)
+		}
+	case CommandRecordDamage:
+		m.Damage.Code(c)
 	case CommandTrim:
 		codec.Uint(c, &m.Cut)
 		codec.Uint(c, &m.Position)

@@ -18,12 +18,14 @@ func (r *Reporter) GetArchiveStatus() *cluster.ArchiveStatus {
 	status := &cluster.ArchiveStatus{
 		URL: r.State.View.ArchiveURL, CheckpointNumber: committed.Number, CheckpointPosition: committed.Head.Position,
 	}
+	status.Damage = r.State.Damage.Description
 	if now := r.GetUnixMilliseconds(); committed.Number != 0 && now > committed.StartUnixMilliseconds {
 		status.CheckpointAgeSeconds = (now - committed.StartUnixMilliseconds) / 1000
 	}
 	if r.Leader != nil && r.Leader.Checkpoints.GetArchiver() != nil {
 		a := r.Leader.Checkpoints.GetArchiver()
-		status.LagSeconds, status.LastFailure = uint64(a.GetLag()/time.Second), cmp.Or(a.FindFailure(), a.GetDeletionFailure())
+		status.LagSeconds = uint64(a.GetLag() / time.Second)
+		status.LastFailure = cmp.Or(a.FindFailure(), a.GetDeletionFailure(), a.GetScrubFailure())
 		status.CollectionWaitsFor = a.DescribeCollectionWait(r.State.View.Retention.Generation)
 	}
 	return status
@@ -39,6 +41,12 @@ func (r *LeaderReporter) describeArchiveProblems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("checkpoints fail, %s: %s", effect, failure))
 	} else if a.GetLag() > max(checkpoints.MaxArchiveLag, 3*r.Limits.CheckpointInterval) {
 		problems = append(problems, fmt.Sprintf("a checkpoint is overdue, %s: it waits for %s", effect, a.DescribeCheckpointWait()))
+	}
+	if damage := a.DescribeDamage(); damage != "" {
+		problems = append(problems, damage)
+	}
+	if a.GetScrubFailure() != "" && a.FindFailure() == "" {
+		problems = append(problems, "the archive cannot be scrubbed: "+a.GetScrubFailure())
 	}
 	if a.GetDeletionFailure() != "" {
 		problems = append(problems, "the archive cannot shrink: "+a.GetDeletionFailure())

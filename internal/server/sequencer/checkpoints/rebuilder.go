@@ -1,0 +1,131 @@
+package checkpoints
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// maxRecentCount covers the grace period at the default intervals.
+	maxRecentCount = 256
+	// A rebuild is given up when a job has failed maxFailuresPerNode times for each candidate, so that checkpoints continue.
+	maxFailuresPerNode = 2
+)
+
+// rebuilder repairs a damaged checkpoint. A rebuild is an ordinary attempt that continues the newest intact checkpoint,
+// or none, so the nodes upload everything after that again from their own disks.
+type rebuilder struct {
+	archiver *Archiver
+	// recent has this term's last checkpoints, whose objects stay for the grace period.
+	recent []checkpoint.Checkpoint
+	// base is nil unless a check has found the last checkpoint damaged, and no hourly point was made since.
+	base *checkpoint.Checkpoint
+	// lastHourly is the number of this term's last hourly point. A check of an earlier checkpoint may say nothing about the later ones.
+	lastHourly uint64
+	retry      retryState
+	// isImpossible means that every node that could do a job has trimmed its data.
+	isImpossible bool
+}
+
+// listCandidates returns the checkpoints that a rebuild may continue, newest first. Apart from the last, which is the empty one,
+// they are protected from every deletion that has been planned.
+func (r *rebuilder) listCandidates() []checkpoint.Checkpoint {
+	marked := &r.archiver.marked
+	recent := slices.DeleteFunc(slices.Clone(r.recent), func(c checkpoint.Checkpoint) bool { return c.Number < marked.RestorePoints.Horizon })
+	candidates := slices.Concat(marked.ListProtected(), recent, []checkpoint.Checkpoint{{}})
+	slices.SortFunc(candidates, func(a, b checkpoint.Checkpoint) int { return cmp.Compare(b.Number, a.Number) })
+	// The nodes may still have purged content, which a rebuild from before the purge would upload again.
+	return slices.DeleteFunc(slices.Compact(candidates), func(c checkpoint.Checkpoint) bool {
+		return c.CollectedGeneration < marked.RestorePoints.PurgeGeneration
+	})
+}
+
+func (r *rebuilder) isBase(candidate checkpoint.Checkpoint) bool {
+	return r.base != nil && *r.base == candidate
+}
+
+func (r *rebuilder) isDue() bool { return r.base != nil && r.archiver.Now >= r.retry.retryAt }
+
+func (r *rebuilder) hasFailed() bool { return r.retry.failure != "" }
+
+// recordCheck takes the newest intact candidate, or nil, if the last checkpoint isDamaged.
+func (r *rebuilder) recordCheck(isDamaged bool, base *checkpoint.Checkpoint) {
+	if r.base = base; !isDamaged {
+		r.retry, r.isImpossible = retryState{}, false
+	} else if base == nil {
+		r.retry.failure, r.isImpossible = "a purge has replaced every earlier checkpoint", true
+	}
+	r.dropStaleBase()
+}
+
+// recordCommit follows each change of marked.
+func (r *rebuilder) recordCommit() {
+	a := r.archiver
+	r.recent = append(r.recent[max(len(r.recent)-maxRecentCount, 0):], a.marked.Checkpoint)
+	// A rebuilt checkpoint is an hourly point, whichever cycle or leader has written its marker.
+	if points := a.marked.RestorePoints.Points; len(points) > 0 && points[len(points)-1].Number == a.marked.Number &&
+		points[len(points)-1].IsHourly {
+		r.base, r.lastHourly = nil, a.marked.Number
+		a.scrubber.requestCheck()
+	}
+	r.dropStaleBase()
+}
+
+func (r *rebuilder) dropStaleBase() {
+	if r.base != nil && !slices.Contains(r.listCandidates(), *r.base) {
+		r.base = nil
+		r.archiver.scrubber.requestCheck()
+	}
+}
+
+func (r *rebuilder) retryNow() {
+	if r.hasFailed() {
+		r.base, r.retry = nil, retryState{}
+		r.archiver.scrubber.requestCheck()
+	}
+}
+
+// recordJobFailure may end the attempt.
+func (r *rebuilder) recordJobFailure(failed *job, node cluster.NodeID, result *protocol.ArchiveResult) {
+	a := r.archiver
+	if result.LacksData {
+		failed.trimmedNodes = append(failed.trimmedNodes, node)
+	}
+	candidates := a.listCandidates(failed)
+	isImpossible := !slices.ContainsFunc(candidates, func(id cluster.NodeID) bool { return !slices.Contains(failed.trimmedNodes, id) })
+	if !isImpossible && failed.retry.failureCount < maxFailuresPerNode*len(candidates) {
+		return
+	}
+	delay := a.Limits.CheckpointInterval << min(r.retry.failureCount, maxRetryShift)
+	if r.isImpossible = isImpossible; isImpossible {
+		delay = max(delay, a.Limits.RestorePointInterval)
+		a.scrubber.requestCheck() // which records it
+	}
+	r.retry = retryState{failure: failed.retry.failure, failureCount: r.retry.failureCount + 1, retryAt: a.Now + delay}
+	a.nextAttempt = 0
+	a.endCycle(nil)
+}
+
+func (a *Archiver) describeLoss() string {
+	return "the archive has lost data of the last checkpoint: " + a.State.Damage.Description
+}
+
+// DescribeDamage returns "" unless a restore of the last checkpoint is known to fail.
+func (a *Archiver) DescribeDamage() string {
+	switch damage := &a.State.Damage; {
+	case !damage.AffectsLastCheckpoint():
+		return ""
+	case damage.IsPermanent || a.rebuilder.isImpossible:
+		return a.describeLoss() + `; no node has a copy, so put the object back and run ` + "`cutlog backup`" +
+			`, or see "Damage" in docs/backup.md`
+	case a.rebuilder.hasFailed():
+		return fmt.Sprintf("%s; nothing is trimmed until it is rebuilt, but %s; start the stopped nodes or put the object back, "+
+			"and run `cutlog backup`", a.describeLoss(), a.rebuilder.retry.failure)
+	}
+	return a.describeLoss() + "; the nodes trim nothing and upload it again, which `cutlog backup` waits for"
+}

@@ -1,0 +1,46 @@
+package checkpoints
+
+import (
+	"context"
+
+	"github.com/civet-labs/cutlog/internal/server/archive"
+)
+
+// sweeper deletes the objects that nothing protects, whenever the horizon has advanced. That is once in each interval, and at a purge.
+type sweeper struct {
+	archiver  *Archiver
+	isRunning bool
+	// horizon is that of the last deletion.
+	horizon uint64
+	// purgedGeneration is the last for which orphans were deleted after all running nodes had purged it.
+	// Until then a job of an earlier attempt could still upload its content.
+	purgedGeneration uint64
+	retry            retryState
+}
+
+func (s *sweeper) tick() {
+	a := s.archiver
+	marker, generation := a.marked, s.purgedGeneration
+	points := &marker.RestorePoints
+	if generation < points.PurgeGeneration && len(a.listUnpurgedNodes(points.PurgeGeneration)) == 0 {
+		generation = points.PurgeGeneration
+	}
+	if s.horizon == points.Horizon && s.purgedGeneration == generation || a.Now < s.retry.retryAt {
+		return
+	}
+	s.isRunning = true
+	run := func(ctx context.Context, store archive.Store) error {
+		return store.DeleteOrphans(ctx, points.Horizon, marker.ListProtected()...)
+	}
+	a.checkpoints.startTask(run, func(err error) {
+		switch s.isRunning = false; {
+		case err == nil:
+			s.horizon, s.purgedGeneration, s.retry = points.Horizon, generation, retryState{}
+		case archive.IsLoss(err) && len(a.State.Damage.Points) > 0 && s.purgedGeneration == generation:
+			// A point without its manifest may name any object, so the deletion waits for its expiry.
+			s.horizon, s.retry = points.Horizon, retryState{}
+		default:
+			a.recordFailure(&s.retry, "the deletion of unnamed objects failed: "+err.Error())
+		}
+	})
+}

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+)
+
+// pointObserver requires that the objects of each marked checkpoint stay while it is restorable, and for the grace period after that.
+type pointObserver struct {
+	simulation *simulation
+	marker     checkpoint.Marker
+	// graceEnds has, in ascending order, the checkpoints that are no longer restorable.
+	graceEnds []graceEnd
+}
+
+type graceEnd struct {
+	number uint64
+	time   time.Duration
+}
+
+// observeMarker takes the archive's newest marker, which has just been created.
+func (o *pointObserver) observeMarker() {
+	s := o.simulation
+	next, err := s.checkpoints.getStore().ReadNewestMarker(context.Background())
+	panicOnError(err)
+	grace := time.Duration(float64(s.scenario.limits.sequencer.RestorePointInterval) / (1 + s.scenario.clockSpread/2))
+	isPurge := next.RestorePoints.PurgeGeneration > o.marker.RestorePoints.PurgeGeneration
+	for _, point := range o.marker.ListRestorable() {
+		if slices.ContainsFunc(next.ListRestorable(), func(other checkpoint.RestorePoint) bool { return other.Number == point.Number }) {
+			continue
+		}
+		if o.graceEnds = append(o.graceEnds, graceEnd{point.Number, s.now + grace}); point.IsHourly || point.IsBackup {
+			s.countPath(droppedPointPath)
+		}
+	}
+	if o.marker = next; isPurge {
+		o.graceEnds = nil
+	}
+}
+
+// listRequired returns the numbers of the checkpoints whose objects must exist.
+func (o *pointObserver) listRequired() (numbers []uint64) {
+	o.graceEnds = slices.DeleteFunc(o.graceEnds, func(end graceEnd) bool { return end.time <= o.simulation.now })
+	for _, end := range o.graceEnds {
+		numbers = append(numbers, end.number)
+	}
+	for _, point := range o.marker.ListRestorable() {
+		numbers = append(numbers, point.Number)
+	}
+	return numbers
+}

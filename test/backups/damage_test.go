@@ -1,0 +1,113 @@
+package backups
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/failovertest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// Every kind of file is lost once: rows, content, history, the sequencers' state and the manifest.
+func TestBackupRebuildsEachDeletedObject(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.saveVersions(2)
+	f.backUp()
+	for index := range 5 {
+		f.saveVersions(1)
+		added := f.backUp()
+		sortBySize(t, added)
+		require.NoError(t, os.Remove(added[index]))
+		f.backUp()
+	}
+	f.WaitUntilHealthy()
+	require.Contains(t, f.Run("backup", "--list"), "backup, damaged")
+	f.KillAll()
+	requireRestore(t, f.archiveURL, f.position)
+}
+
+func TestVerifyFindsAndRepairsCorruptObjects(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.saveVersions(3)
+	for _, path := range append(f.backUp(), f.listObjects("markers")...) {
+		if info, err := os.Stat(path); err == nil {
+			require.NoError(t, os.WriteFile(path, make([]byte, info.Size()), 0o600))
+		}
+	}
+	f.backUp("--verify")
+	f.KillAll()
+	requireRestore(t, f.archiveURL, 3)
+}
+
+func TestEmptiedArchiveIsRebuiltOnlyByACommand(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.saveVersions(3)
+	f.backUp()
+	require.NoError(t, os.Rename(f.archiveDirectory, filepath.Join(t.TempDir(), "lost")))
+	f.saveVersions(1)
+	f.runFailingCommand("backup", "--timeout", "1s")
+	f.waitForProblem("`cutlog backup --rebuild`")
+	require.NoDirExists(t, f.archiveDirectory)
+	f.backUp("--rebuild")
+	f.WaitUntilHealthy()
+	f.KillAll()
+	requireRestore(t, f.archiveURL, 4)
+}
+
+func TestBackupFailsUntilAnObjectWithoutACopyIsPutBack(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t)
+	source.saveVersions(3)
+	source.backUp()
+	source.KillAll()
+	// The nodes of a restored cluster have only what they read from its archive.
+	f := &fixture{t: t, archiveDirectory: t.TempDir(), position: 3}
+	f.archiveURL = "file://" + f.archiveDirectory
+	f.Cluster = testcluster.Restore(t, source.archiveURL, "--archive", f.archiveURL, "--sequencers", "1")
+	paths, saved := f.listObjects("packs"), t.TempDir()
+	sortBySize(t, paths)
+	lost := paths[len(paths)-1]
+	f.WaitUntilHealthy()
+	f.backUp()
+	require.NoError(t, os.Rename(lost, filepath.Join(saved, "object")))
+
+	require.Regexp(t, filepath.Base(lost)+".*no node has a copy", f.runFailingCommand("backup"))
+	require.Regexp(t, filepath.Base(lost)+".*put the object back", f.runFailingCommand("status"))
+	_, metrics, err := failovertest.SendRequest(t, http.MethodGet, "http://"+f.ListNodes(cluster.Sequencer)[0].Address+"/metrics", "")
+	require.NoError(t, err)
+	require.Contains(t, metrics, "\ncutlog_sequencer_archive_damaged 1")
+
+	require.NoError(t, os.Rename(filepath.Join(saved, "object"), lost))
+	f.saveVersions(1)
+	f.backUp()
+	f.WaitUntilHealthy()
+}
+
+func (f *fixture) waitForProblem(expected string) {
+	f.WaitForStatus(func(status *cluster.Status) error {
+		if !strings.Contains(fmt.Sprint(status.Problems), expected) {
+			return fmt.Errorf("the problems are %q", status.Problems)
+		}
+		return nil
+	})
+}
+
+func sortBySize(t *testing.T, paths []string) {
+	getSize := func(path string) int {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		return int(info.Size())
+	}
+	slices.SortFunc(paths, func(a, b string) int { return getSize(a) - getSize(b) })
+}
