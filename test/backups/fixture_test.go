@@ -23,10 +23,10 @@ type fixture struct {
 	position                     int
 }
 
-func startFixture(t *testing.T, arguments ...string) *fixture {
+func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, archiveDirectory: t.TempDir()}
 	f.archiveURL = (&url.URL{Scheme: "file", Path: f.archiveDirectory}).String()
-	f.Cluster = testcluster.Start(t, append([]string{"--archive", f.archiveURL, "--sequencers", "1"}, arguments...)...)
+	f.Cluster = testcluster.Start(t, "--archive", f.archiveURL, "--sequencers", "1")
 	return f
 }
 
@@ -59,6 +59,13 @@ func (f *fixture) runFailingCommand(arguments ...string) string {
 	result := f.Invoke(testcluster.Invocation{Arguments: arguments})
 	require.NotZero(f.t, result.ExitCode, "%v printed %s", arguments, result.Stdout)
 	return result.Stdout + result.Stderr
+}
+
+func runFailingDev(t *testing.T, directory string, arguments ...string) string {
+	arguments = append([]string{"dev", "--data-dir", directory, "--listen", testcluster.PickLoopbackHost() + ":0"}, arguments...)
+	result := testcluster.Invoke(t, testcluster.Invocation{Arguments: arguments})
+	require.Equal(t, 1, result.ExitCode, result.Stderr)
+	return result.Stderr
 }
 
 // requireRestore restores the archive, and requires every version through position, and no later one.

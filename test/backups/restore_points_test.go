@@ -30,10 +30,8 @@ func checkMistakenCollection(t *testing.T, archiveURL string) {
 
 	result := testcluster.Invoke(t, testcluster.Invocation{Arguments: []string{"backup", "--list", "--archive", archiveURL}})
 	require.Equal(t, listing, result.Stdout, result.Stderr)
-	result = testcluster.Invoke(t, testcluster.Invocation{Arguments: []string{
-		"dev", "--data-dir", t.TempDir(), "--listen", f.Host + ":0", "--restore", archiveURL, "--restore-position", "4",
-	}})
-	require.Contains(t, result.Stderr, "no restore point at position 4; `cutlog backup --list")
+	require.Contains(t, runFailingDev(t, t.TempDir(), "--restore", archiveURL, "--restore-position", "4"),
+		"no restore point at position 4; `cutlog backup --list")
 	requireRestore(t, archiveURL, 3, "--restore-position", "3")
 }
 

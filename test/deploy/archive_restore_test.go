@@ -23,8 +23,13 @@ func TestHostsRestoreWithTheSameClusterFile(t *testing.T) {
 	d.run("cluster", "set-archive", getURL(0))
 	// The hosts first bootstrap at once, and then each after the previous one has started.
 	for round, batchSize := range []int{len(d.hosts), 1} {
-		d.run("backup")
-		expected := d.run("log", "--json")
+		position, expected := strings.TrimSpace(d.run("backup")), d.run("log", "--json")
+		var positionFlags []string
+		if round == 1 {
+			d.run("put", "dropped", "hosts.txt")
+			d.run("backup")
+			positionFlags = []string{"--restore-position", position}
+		}
 		for _, host := range d.hosts {
 			d.stopHost(host)
 			require.NoError(t, os.RemoveAll(filepath.Join(d.directory, host)))
@@ -32,8 +37,8 @@ func TestHostsRestoreWithTheSameClusterFile(t *testing.T) {
 		for hosts := range slices.Chunk(d.hosts, batchSize) {
 			var commands []*exec.Cmd
 			for _, host := range hosts {
-				arguments := append([]string{"cluster", "bootstrap", "--restore", getURL(round), "--archive", getURL(round + 1)},
-					d.getHostFlags(host)...)
+				arguments := slices.Concat([]string{"cluster", "bootstrap", "--restore", getURL(round), "--archive", getURL(round + 1)},
+					positionFlags, d.getHostFlags(host))
 				command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: arguments, Directory: d.directory})
 				command.Stderr, commands = new(strings.Builder), append(commands, command)
 				require.NoError(t, command.Start())

@@ -200,9 +200,8 @@ func (a *Archiver) rewriteMarker() {
 func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 	committed := a.State.Committed.Checkpoint
 	if !a.State.IncludesMarker(marker) {
-		a.checkpoints.stopSequencer(fmt.Errorf("%w: %s has checkpoint %d at position %d, and their last is %d at position %d; "+
-			"start the sequencers on their current disks, or restore the cluster from the archive",
-			ErrBehindArchive, a.url, marker.Number, marker.Head.Position, committed.Number, committed.Head.Position))
+		a.checkpoints.stopSequencer(fmt.Errorf("%w: %s %d that they lack, and their last is at position %d; %s",
+			ErrBehindArchive, archive.AheadDescription, marker.Head.Position, committed.Head.Position, a.DescribeArchiveRestore()))
 		return
 	}
 	a.isVerified, a.mayReclaim = true, false

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
@@ -36,6 +37,7 @@ type Environment struct {
 	GrantKey         []byte
 	ReplaceAfter     time.Duration
 	Limits           Limits
+	HostDirectory    string
 	GetWallTime      func() time.Time
 	ReadInBackground func(read func() error, finish func()) bool
 	Logger           *slog.Logger
@@ -100,6 +102,12 @@ func (e *Environment) IsRestorePending() bool {
 
 // IsStateServable is false while the applied state may give positions another meaning than the other nodes' history has.
 func (e *Environment) IsStateServable() bool { return e.State.Loss == "" && !e.IsRestorePending() }
+
+// DescribeArchiveRestore returns the remedy for lost commits in a cluster with an archive.
+func (e *Environment) DescribeArchiveRestore() string {
+	return "start them on their current disks, or restore from the archive with " +
+		archive.DescribeRestore(e.State.View.ArchiveURL, e.HostDirectory)
+}
 
 // maxListedNameCount bounds the node names in one message.
 const maxListedNameCount = 6

@@ -123,10 +123,10 @@ func (c *Controller) checkTakeover() (waitReason string) {
 		if c.State.Loss == "" {
 			c.proposeLoss(missing)
 		}
-		return describeLoss(missing)
+		return c.describeLoss(missing)
 	}
 	if c.State.Loss != "" {
-		return describeLoss(c.State.Loss)
+		return c.describeLoss(c.State.Loss)
 	}
 	if waitReason := c.checkMarker(); waitReason != "" {
 		return waitReason

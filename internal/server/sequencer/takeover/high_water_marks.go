@@ -3,9 +3,11 @@ package takeover
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
@@ -53,8 +55,14 @@ func (c *Controller) findMissingCommits() string {
 	return ""
 }
 
-func describeLoss(missingCommits string) string {
-	return "the sequencers have lost commits: " + missingCommits + `; see "Lost commits" in docs/restore-copies.md`
+func (c *Controller) describeLoss(missingCommits string) string {
+	remedy := `see "Lost commits" in docs/restore-copies.md`
+	if strings.Contains(missingCommits, archive.AheadDescription) {
+		remedy = c.DescribeArchiveRestore()
+	} else if c.State.View.ArchiveURL != "" {
+		remedy = c.DescribeArchiveRestore() + "; " + remedy
+	}
+	return "the sequencers have lost commits: " + missingCommits + "; " + remedy
 }
 
 // CheckHighWaterMark responds to the report in the heartbeat that the node id has just sent.
@@ -80,7 +88,7 @@ func (c *Controller) CheckHighWaterMark(id cluster.NodeID) {
 
 // proposeLoss commits the finding, so that it outlives the directory of the node that reported it.
 func (c *Controller) proposeLoss(description string) {
-	c.Logger.Error("stopping the cluster", "cause", describeLoss(description))
+	c.Logger.Error("stopping the cluster", "cause", c.describeLoss(description))
 	c.pending.isLossProposed = c.Propose(&state.Command{Kind: state.CommandRecordLoss, Loss: description}, nil) == nil
 }
 
@@ -137,7 +145,7 @@ func (c *Controller) DescribeHistoryWait() string {
 	case c.IsRestorePending():
 		return "it has yet to apply the restore"
 	case c.State.Loss != "":
-		return describeLoss(c.State.Loss)
+		return c.describeLoss(c.State.Loss)
 	case c.State.Terms.Progress.Last.TermID == 0 && c.Leadership.Leader != 0:
 		return "the first leader waits for the members to join the history"
 	}

@@ -65,8 +65,8 @@ func (c *Controller) startMarkerRead(t *attempt) {
 		case known.IncludesMarker(marker):
 			t.marker.isDone = true
 		default: // the proposal of a deposed leader, which has read its successor's marker, cannot commit
-			c.proposeLoss(fmt.Sprintf("they end at position %d, and the archive has a checkpoint at position %d that they lack",
-				c.State.LastPosition, marker.Head.Position))
+			c.proposeLoss(fmt.Sprintf("they end at position %d, and %s %d that they lack",
+				c.State.LastPosition, archive.AheadDescription, marker.Head.Position))
 		}
 	})
 }
