@@ -13,6 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -109,4 +110,19 @@ func decodeValue(data []byte, value codec.Value) error {
 		return fmt.Errorf("the archive has format version %d; this release reads version %d", data[0], formatVersion)
 	}
 	return codec.Decode(data[1:], value)
+}
+
+// objectID is the key of a pack's object in a third of the memory.
+type objectID struct {
+	pack  checkpoint.Pack
+	index uint64
+}
+
+// parseObjectKey reverses getObjectKey. For any other key, such as an unfinished upload's, it returns the zero value, which no file has.
+func parseObjectKey(key string) (id objectID) {
+	_, err := fmt.Sscanf(key, packDirectory+"%d-%x-%d", &id.pack.Attempt, &id.pack.Nonce, &id.index)
+	if err != nil || getObjectKey(id.pack, id.index) != key {
+		return objectID{}
+	}
+	return id
 }

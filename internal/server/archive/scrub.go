@@ -33,7 +33,7 @@ var errUnread = errors.New("the file has not been read")
 // Inventory compares checkpoints with one listing of the archive. It is not safe for concurrent use.
 type Inventory struct {
 	store Store
-	sizes map[string]int64
+	sizes map[objectID]int64
 	// suspects are read too. Each has errUnread until then, and afterwards the result.
 	suspects map[checkpoint.File]error
 	corrupt  []checkpoint.File
@@ -41,12 +41,17 @@ type Inventory struct {
 
 // TakeInventory lists all packs. The result is valid for the checkpoints that were committed by then.
 func (s Store) TakeInventory(ctx context.Context, suspects []checkpoint.File) (*Inventory, error) {
-	sizes, err := s.listSizes(ctx, packDirectory)
-	inventory := &Inventory{store: s, sizes: sizes, suspects: map[checkpoint.File]error{}}
+	inventory := &Inventory{store: s, sizes: map[objectID]int64{}, suspects: map[checkpoint.File]error{}}
 	for _, file := range suspects {
 		inventory.suspects[file] = errUnread
 	}
-	return inventory, err
+	for object, err := range s.Bucket.List(ctx, packDirectory) {
+		if err != nil {
+			return nil, err
+		}
+		inventory.sizes[parseObjectKey(object.Key)] = object.Size
+	}
+	return inventory, nil
 }
 
 // Loss describes the lost files of some checkpoints. The zero value is none.
@@ -99,11 +104,10 @@ func (i *Inventory) checkFile(ctx context.Context, file checkpoint.File) error {
 
 func (i *Inventory) checkSizes(file checkpoint.File) error {
 	for index, end := range listObjects(file) {
-		key := getObjectKey(file.Pack, index)
-		if size, exists := i.sizes[key]; !exists {
-			return fmt.Errorf("%s: %w", key, fs.ErrNotExist)
+		if size, exists := i.sizes[objectID{file.Pack, index}]; !exists {
+			return fmt.Errorf("%s: %w", getObjectKey(file.Pack, index), fs.ErrNotExist)
 		} else if uint64(size) < end {
-			return fmt.Errorf("%s has %d bytes, expected at least %d: %w", key, size, end, io.ErrUnexpectedEOF)
+			return fmt.Errorf("%s has %d bytes, expected at least %d: %w", getObjectKey(file.Pack, index), size, end, io.ErrUnexpectedEOF)
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -114,11 +115,12 @@ func (h historySource) OpenSnapshot(_ context.Context, minPosition uint64) (*arc
 // downloadState loads a checkpoint's snapshot, and replays the history after it.
 func downloadState(ctx context.Context, reader *archived.Reader) (*rule.Resolver, error) {
 	var snapshot stateSnapshot
-	if data := make([]byte, reader.Snapshot.File.Size); len(data) > 0 {
-		if err := reader.Store.ReadAt(ctx, reader.Snapshot.File, data, 0); err != nil {
+	if reader.Snapshot.File.Size > 0 {
+		var data bytes.Buffer
+		if err := reader.Store.CopyFile(ctx, reader.Snapshot.File, &data); err != nil {
 			return nil, err
 		}
-		panicOnError(codec.Decode(data, &snapshot))
+		panicOnError(codec.Decode(data.Bytes(), &snapshot))
 	}
 	restored := pipeline.Pipeline{State: snapshot.restoreState()}
 	for restored.State.GetHead().Position < reader.Head.Position {
