@@ -10,8 +10,8 @@ import (
 // changes are published in the order of their sequences.
 //
 // A conflict is a receipt, not an error. An error with the code Unavailable,
-// which includes an ended context, means that the change may still appear. Any
-// other code means that it never will.
+// which includes an ended context, means that the change may still appear.
+// SequenceExpired means that it was saved, and then collected. Any other code means that it never appears.
 type Agent struct {
 	client *Client
 	agent  *save.Agent

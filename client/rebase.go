@@ -64,7 +64,7 @@ func (a *Agent) saveSuccessor(ctx context.Context, lost Receipt, c Change) (rece
 	if errors.Is(err, ErrSequenceReused) && !isTakenHere {
 		err = apierror.New(apierror.Fenced, "a later epoch of agent %s has saved sequence %d", lost.Agent, sequence)
 	}
-	if err != nil && !errors.Is(err, ErrUnavailable) {
+	if err != nil && !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrSequenceExpired) {
 		return lost, err
 	}
 	receipt.Agent, receipt.Sequence = lost.Agent, sequence

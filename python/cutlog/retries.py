@@ -47,6 +47,8 @@ class RetryPacer:
             except CutlogError as error:
                 if error.code == "unavailable":  # only at the deadline
                     return None
+                if error.code == "sequence_expired":  # the attempt is too old to have a turn
+                    return Turn(receipt.position or 0, [])
                 raise
             if fields["granted"]:
                 self._attempt_start = time.monotonic()

@@ -164,7 +164,7 @@ print([change.head.position for change in client.list_history()], client.get_ret
 	output, err := command.CombinedOutput()
 	require.NoError(f.t, err, "%s", output)
 	require.Equal(f.t, "position_expired 5\nposition_expired 5\nsequence_expired 0\n"+
-		"[5, 6, 7] Retention(oldest_position=5, tagged_positions=(2,))\n", string(output))
+		"[5, 6, 7] Retention(oldest_position=5, tagged_positions=(2,), max_age_seconds=0)\n", string(output))
 }
 
 func (f *fixture) callTool(name, arguments string) string {

@@ -18,7 +18,7 @@ const (
 // retryWithRebase returns the receipt of the last attempt, after lost, which is the outcome of the first.
 func (t *tools) retryWithRebase(ctx context.Context, agent *client.Agent, change client.Change, lost client.Receipt) (any, error) {
 	receipt, err := agent.RetryWithRebase(ctx, change, lost)
-	if err != nil && receipt.Status == client.StatusConflict { // no attempt applies
+	if err != nil && receipt.Status == client.StatusConflict || errors.Is(err, client.ErrSequenceExpired) {
 		return nil, t.reportRefusal(agent, err)
 	} else if err != nil {
 		return nil, t.reportUnknownAttempt(agent, receipt.Sequence, err)

@@ -1,0 +1,14 @@
+package mcpserver
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+func TestSaveWhoseReceiptWasCollectedIsNotReportedAsRefused(t *testing.T) {
+	err := newTools(nil, "model").reportRefusal(nil, protocol.NewSequenceExpiredError("model", 1))
+	require.ErrorContains(t, err, "the change was saved; do not save it again")
+}
