@@ -35,19 +35,21 @@ func newSaveCommand() *cobra.Command {
 		"save the deletions that may be half of a move: beside an omitted path, of a submodule, or of a file that an ignore rule matches")
 	command.Flags().StringArrayVar(&options.AssertedPaths, "assert", nil,
 		"lose if a file at or below `path` has changed in the store since the checkout got it; may be repeated")
+	command.Flags().BoolVar(&options.AssertsReads, "assert-read", false,
+		"in a mount, --assert every stored file that was read since the last save of all edits")
 	rebases := command.Flags().Bool("rebase", false, "if the save loses, sync and repeat it while it merges cleanly, until --timeout")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		debug.SetGCPercent(scanGCPercent)
+		options.Paths = arguments
+		if err := resolvePathLists(&options.Paths, &options.ResolvedPaths, &options.IncludedPaths, &options.AssertedPaths); err != nil {
+			return err
+		}
 		local, err := flags.openCheckout(checkout.Open)
 		if err != nil {
 			return err
 		}
 		defer local.Close()
-		options.Paths = arguments
 		if options.Agent, _, err = flags.selectAgentName(*agent, local.GetSettings().Agent); err != nil {
-			return err
-		}
-		if err := resolvePathLists(&options.Paths, &options.ResolvedPaths, &options.IncludedPaths, &options.AssertedPaths); err != nil {
 			return err
 		}
 		if err := sweepAndListPreserved(command, local); err != nil {

@@ -47,6 +47,9 @@ func formatSaveArguments(options SaveOptions) string {
 	addPaths("--include ", options.IncludedPaths)
 	addPaths("--resolved ", options.ResolvedPaths)
 	addPaths("--assert ", options.AssertedPaths)
+	if options.AssertsReads {
+		words = append(words, "--assert-read")
+	}
 	if options.rebases {
 		words = append(words, "--rebase")
 	}

@@ -9,16 +9,32 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// listAssertedVersions returns the base version of each tracked file at or below paths. A path without any has version 0.
-func (c *Checkout) listAssertedVersions(paths []string) (map[string]uint64, error) {
+// listAssertedVersions returns the base version of each tracked file at or below the asserted paths. A path without any has version 0.
+func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Client, options SaveOptions) (map[string]uint64, error) {
+	paths, err := c.listAssertedPaths(options)
+	if err != nil {
+		return nil, err
+	}
+	storedFiles, err := c.listFilesAtHead(ctx, store, paths)
+	if err != nil {
+		return nil, err
+	}
 	versions := map[string]uint64{}
 	return versions, c.viewState(func(state *transaction) error {
+		for _, file := range storedFiles {
+			if !state.isClaimed(file.Path) {
+				versions[file.Path] = file.Version
+			}
+		}
+		hasLazyFile := localfs.AddAncestors(maps.Keys(versions))
 		for _, path := range paths {
 			if !isSelected(path, c.GetSettings().Prefixes) {
 				return fmt.Errorf("cannot assert %q: %s", path, reasonOutsidePrefixes)
-			} else if path != "" && !state.hasPathAtOrBelow(recordsBucket, path) {
+			} else if path != "" && !state.isTrackedAtOrBelow(path) && !hasLazyFile[path] {
 				versions[path] = 0
 			}
 			cursor := state.records.Cursor()
@@ -34,13 +50,37 @@ func (c *Checkout) listAssertedVersions(paths []string) (map[string]uint64, erro
 	})
 }
 
-// findFailedAssertions returns the files of listAssertedVersions that have another version in snapshot.
-func (c *Checkout) findFailedAssertions(ctx context.Context, snapshot client.Snapshot, paths []string) (failed []Omission, _ error) {
-	versions, err := c.listAssertedVersions(paths)
+// listFilesAtHead returns the stored files at or below paths in a lazy checkout, and none in any other.
+func (c *Checkout) listFilesAtHead(ctx context.Context, store *client.Client, paths []string) (files []client.Entry, _ error) {
+	if !c.metadata.IsLazy {
+		return nil, nil
+	}
+	tree := storedtree.New(store, nil, c.GetPosition())
+	for _, path := range paths {
+		entry, err := tree.FindEntry(ctx, path)
+		if entry != nil && !entry.IsDirectory {
+			files = append(files, entry.Entry)
+		} else if err == nil {
+			var innerFiles []client.Entry
+			innerFiles, err = tree.ListFiles(ctx, path)
+			files = append(files, innerFiles...)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// findFailedAssertions returns the files of listAssertedVersions that have another version at position.
+func (c *Checkout) findFailedAssertions(
+	ctx context.Context, store *client.Client, position uint64, options SaveOptions,
+) (failed []Omission, _ error) {
+	versions, err := c.listAssertedVersions(ctx, store, options)
 	if err != nil || len(versions) == 0 {
 		return nil, err
 	}
-	entries, err := snapshot.StatFiles(ctx, slices.Sorted(maps.Keys(versions)))
+	entries, err := store.NewSnapshot(position).StatFiles(ctx, slices.Sorted(maps.Keys(versions)))
 	for _, entry := range entries {
 		if entry.Version != versions[entry.Path] {
 			failed = append(failed, Omission{entry.Path, "it is asserted, and has changed in the store"})

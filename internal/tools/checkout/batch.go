@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -248,7 +249,7 @@ func (r *syncRun) fetchContents(ctx context.Context, chunk []*update) ([][]byte,
 	var missingIndexes []int
 	for index, current := range chunk {
 		var isCached bool
-		if contents[index], isCached = r.cache.ReadContent(r.makeCacheKey(&current.target), current.target.Size); !isCached {
+		if contents[index], isCached = r.cache.ReadContent(storedtree.MakeCacheKey(r.store, &current.target), current.target.Size); !isCached {
 			missingEntries, missingIndexes = append(missingEntries, current.target), append(missingIndexes, index)
 		}
 	}
@@ -262,15 +263,10 @@ func (r *syncRun) fetchContents(ctx context.Context, chunk []*update) ([][]byte,
 			return nil, err
 		}
 		contents[missingIndexes[0]], missingIndexes = file.Content, missingIndexes[1:]
-		items = append(items, contentcache.Item{Key: r.makeCacheKey(&file.Entry), Content: file.Content})
+		items = append(items, contentcache.Item{Key: storedtree.MakeCacheKey(r.store, &file.Entry), Content: file.Content})
 	}
 	r.cache.AddItems(items)
 	return contents, nil
-}
-
-// makeCacheKey names the version, because content with its declared hash does not show that it decodes.
-func (r *syncRun) makeCacheKey(entry *client.Entry) contentcache.Key {
-	return contentcache.NewKey(fmt.Appendln(nil, r.store.GetHistoryID(), entry.Version, entry.Path), entry.SHA256)
 }
 
 func (r *syncRun) commitBatch(updates []update) error {

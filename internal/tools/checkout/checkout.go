@@ -21,6 +21,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/displaced"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -34,6 +35,9 @@ type Checkout struct {
 	database  *statedb.Database
 	metadata  metadata
 	displaced *displaced.Files
+	// directory is the root as the user sees it. In a mount, root is the backing directory, and mountLock is set.
+	directory string
+	mountLock *mountlock.Lock
 }
 
 // Settings are what a checkout remembers from its creation.
@@ -46,6 +50,8 @@ type Settings struct {
 	Agent string
 	// Prefixes limit the checkout to these files and directories. None means the whole tree.
 	Prefixes []string
+	// IsLazy makes the checkout the backing directory of a mount.
+	IsLazy bool
 }
 
 // Create makes a missing or empty directory a checkout at position 0. It also
@@ -54,6 +60,9 @@ func Create(directory string, settings Settings) (*Checkout, error) {
 	initial, err := buildInitialMetadata(settings)
 	if err != nil {
 		return nil, err
+	}
+	if mountlock.IsMounted(directory) || hasBackingDirectory(directory) {
+		return nil, fmt.Errorf("%s belongs to `cutlog mount`; choose another directory", directory)
 	}
 	if _, err := os.Lstat(filepath.Join(directory, statedb.Path)); err != nil {
 		if err := createStateDirectory(directory); err != nil {
@@ -95,7 +104,7 @@ func (c *Checkout) setServers(settings Settings) error {
 
 func buildInitialMetadata(settings Settings) (metadata, error) {
 	agent := cmp.Or(settings.Agent, "checkout-"+strings.ToLower(rand.Text()[:12]))
-	initial := metadata{FormatVersion: stateFormatVersion, Servers: settings.Servers, Agent: agent}
+	initial := metadata{FormatVersion: stateFormatVersion, Servers: settings.Servers, Agent: agent, IsLazy: settings.IsLazy}
 	prefixes, err := normalizePrefixes(settings.Prefixes)
 	initial.Prefixes = encodePrefixes(prefixes)
 	return initial, errors.Join(err, change.ValidateAgentName(agent))
@@ -156,29 +165,49 @@ func createStateDirectory(directory string) error {
 	return os.WriteFile(filepath.Join(directory, localfs.StateDirectory, gitignore.FileName), []byte("*\n"), 0o666)
 }
 
-// Open opens the checkout that contains directory.
-func Open(directory string) (*Checkout, error) { return openCheckout(directory, openSharedDatabase) }
+// Open opens the checkout or the mount that contains directory.
+func Open(directory string) (*Checkout, error) {
+	return openCheckout(directory, openSharedDatabase, mountlock.WriteLockPath)
+}
 
 // OpenForReading is Open, but also accepts a checkout without write access. It must not be followed by a sync, a save or a restore.
 func OpenForReading(directory string) (*Checkout, error) {
-	checkout, err := Open(directory)
+	checkout, err := openCheckout(directory, openSharedDatabase, mountlock.ReadLockPath)
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) {
-		return openCheckout(directory, statedb.OpenPrivateCopy)
+		return openCheckout(directory, statedb.OpenPrivateCopy, mountlock.ReadLockPath)
 	}
 	return checkout, err
 }
 
-func openCheckout(directory string, open databaseOpener) (*Checkout, error) {
+func openCheckout(directory string, open databaseOpener, mountLockPath string) (*Checkout, error) {
 	root, err := findRoot(directory)
 	if err != nil {
 		return nil, err
+	} else if !mountlock.IsMounted(root) {
+		return openRoot(root, open)
 	}
+	lock, err := mountlock.Acquire(root, mountLockPath)
+	if err != nil {
+		return nil, err
+	}
+	checkout, err := openRoot(lock.GetBackingDirectory(), open)
+	if err != nil {
+		return nil, errors.Join(err, lock.Release())
+	}
+	checkout.directory, checkout.mountLock = root, lock
+	return checkout, nil
+}
+
+func openRoot(root string, open databaseOpener) (*Checkout, error) {
 	checkout, err := openDatabase(root, open)
 	if err != nil {
 		return nil, err
 	}
 	if err = checkout.loadMetadata(); err == nil {
 		err = checkout.writeOrigin()
+	}
+	if err == nil && checkout.metadata.IsLazy {
+		err = checkout.recoverArrivals()
 	}
 	if err != nil {
 		checkout.Close()
@@ -187,18 +216,20 @@ func openCheckout(directory string, open databaseOpener) (*Checkout, error) {
 	return checkout, nil
 }
 
-// GetDirectory returns the checkout's root.
-func (c *Checkout) GetDirectory() string { return c.root.Name() }
+// GetDirectory returns the checkout's root, or the mount point.
+func (c *Checkout) GetDirectory() string { return c.directory }
 
 // Close releases the lock. It may be called again.
-func (c *Checkout) Close() error { return errors.Join(c.database.Close(), c.root.Close()) }
+func (c *Checkout) Close() error {
+	return errors.Join(c.database.Close(), c.root.Close(), c.mountLock.Release())
+}
 
 // GetPosition returns the position of the last complete sync.
 func (c *Checkout) GetPosition() uint64 { return c.metadata.Head.Position }
 
 // GetSettings returns the checkout's settings. The whole tree is the prefix "".
 func (c *Checkout) GetSettings() Settings {
-	settings := Settings{Servers: c.metadata.Servers, HistoryID: c.metadata.HistoryID, Agent: c.metadata.Agent}
+	settings := Settings{Servers: c.metadata.Servers, HistoryID: c.metadata.HistoryID, Agent: c.metadata.Agent, IsLazy: c.metadata.IsLazy}
 	for _, prefix := range c.metadata.Prefixes {
 		settings.Prefixes = append(settings.Prefixes, string(prefix))
 	}

@@ -93,7 +93,7 @@ func (c *Checkout) pruneConflicts() error {
 		return state.Bucket(conflictsBucket).ForEach(func(path, _ []byte) error {
 			directory := state.Bucket(removedDirectoriesBucket).Get(path)
 			if state.records.Get(path) == nil && state.Bucket(deletionsBucket).Get(path) == nil && c.lacksFile(string(path)) ||
-				directory != nil && state.hasPathAtOrBelow(recordsBucket, string(directory)) {
+				directory != nil && state.isTrackedAtOrBelow(string(directory)) {
 				resolvedPaths = append(resolvedPaths, string(path))
 			}
 			return nil

@@ -42,6 +42,13 @@ func (c *Checkout) WriteEdits(ctx context.Context, store *client.Client, edits [
 	if err := c.VerifyHistory(ctx, store); err != nil {
 		return nil, err
 	}
+	var paths []string
+	for _, edit := range edits {
+		paths = append(paths, edit.Base.Path)
+	}
+	if err := c.claimPaths(ctx, store, paths); err != nil {
+		return nil, err
+	}
 	// Deletions come first, because they may free the path of a new file.
 	slices.SortStableFunc(edits, func(left, right Edit) int { return int(min(left.Mode, 1)) - int(min(right.Mode, 1)) })
 	for index := range edits {

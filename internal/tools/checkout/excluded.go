@@ -2,11 +2,13 @@ package checkout
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 )
 
 // ListExcludedPaths returns the untracked files and directories below directory that its checkout ignores
@@ -17,6 +19,8 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
+	} else if mountlock.IsMounted(location.Root) {
+		return nil, fmt.Errorf("%s is inside a mount; run `cutlog save` there, or copy the directory out of the mount first", directory)
 	}
 	c, err := OpenForReading(location.Root)
 	if err != nil {
@@ -38,7 +42,7 @@ func ListExcludedPaths(directory string) (excludedPaths []string, err error) {
 			}
 			if !isRepositoryName(entry.Name()) {
 				path := trimDirectory(localPath, location.Root)
-				if entry.IsDir() && state.hasPathAtOrBelow(recordsBucket, path) || state.isTracked(path) {
+				if entry.IsDir() && state.isTrackedAtOrBelow(path) || state.isTracked(path) {
 					return nil
 				}
 				if isExcluded, err := withheld.isIgnoredOrWithheld(withheld.rules.current, path, entry.IsDir()); err != nil {

@@ -41,7 +41,8 @@ func computeStateChecksum(tx *bbolt.Tx) []byte {
 
 func (c *Checkout) verifyState(tx *bbolt.Tx) error {
 	for _, name := range allBuckets {
-		if tx.Bucket(name) == nil && (c.metadata.FormatVersion > 3 || !bytes.Equal(name, removedDirectoriesBucket)) {
+		isNewInVersion4 := bytes.Equal(name, removedDirectoriesBucket) || bytes.Equal(name, storedDirectoriesBucket)
+		if tx.Bucket(name) == nil && (c.metadata.FormatVersion > 3 || !isNewInVersion4) {
 			return c.database.NewDamageError(fmt.Sprintf("bucket %s is missing", name))
 		}
 	}

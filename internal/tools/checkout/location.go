@@ -7,9 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/platform/bounded"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -72,14 +75,33 @@ func (c *Checkout) writeOrigin() error {
 	return c.root.WriteFile(originFile, encoded, 0o666)
 }
 
+// hasBackingDirectory reports whether directory is the mount point of a mount that is not running.
+func hasBackingDirectory(directory string) bool {
+	_, err := os.Lstat(filepath.Join(directory, mountlock.BackingPath))
+	return err == nil
+}
+
+func explainStaleMount(err error) error {
+	if !errors.Is(err, syscall.ENOTCONN) {
+		return err
+	}
+	return fmt.Errorf("%w, because the mount's process has ended (%w); run `cutlog mount` again, and enter the directory again",
+		ErrNoCheckout, err)
+}
+
 func findRoot(directory string) (string, error) {
 	start, err := localfs.ResolveDirectory(directory)
 	if err != nil {
-		return "", err
+		return "", explainStaleMount(err)
 	}
 	for candidate := start; ; candidate = filepath.Dir(candidate) {
 		if _, err := os.Lstat(filepath.Join(candidate, statedb.Path)); err == nil {
 			return candidate, nil
+		} else if errors.Is(err, syscall.ENOTCONN) {
+			return "", explainStaleMount(err)
+		} else if hasBackingDirectory(candidate) {
+			return "", fmt.Errorf("%s is %w, because the mount has ended; run `cutlog mount %s`, and enter the directory again",
+				start, ErrNoCheckout, gitformat.QuoteShellWord(candidate))
 		}
 		if candidate == filepath.Dir(candidate) {
 			return "", fmt.Errorf("%s is %w; create one with `cutlog checkout DIRECTORY`", start, ErrNoCheckout)

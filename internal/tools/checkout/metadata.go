@@ -33,7 +33,7 @@ func openDatabase(directory string, open databaseOpener) (*Checkout, error) {
 	if err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
-	return &Checkout{root: root, database: database, displaced: displaced.New(root)}, nil
+	return &Checkout{root: root, database: database, displaced: displaced.New(root), directory: directory}, nil
 }
 
 // isBuiltInName reports whether name, in a checkout's root, is not one of the user's files.

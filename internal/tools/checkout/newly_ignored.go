@@ -45,7 +45,7 @@ func (c *Checkout) refreshNewlyIgnoredFiles() (remaining []string, err error) {
 		for _, path := range slices.Sorted(maps.Keys(listed)) {
 			isIgnored, err := rules.current.IsIgnored(path, false)
 			isExcluded, conflict := rules.isExcluded(path, false), state.getConflict(path)
-			isKnown := state.hasPathAtOrBelow(recordsBucket, path) ||
+			isKnown := state.isTrackedAtOrBelow(path) ||
 				state.hasPathAtOrBelow(conflictsBucket, path) && conflict != ConflictDirectoryRemoved
 			hasConflict := conflict == ConflictDeletedInStore
 			switch {

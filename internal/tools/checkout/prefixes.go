@@ -13,6 +13,9 @@ import (
 // ChangePrefixes removes the prefixes at or below removed, and adds added. The checkout then counts as interrupted,
 // until a Sync to position has written and deleted the files. It refuses to remove a local edit.
 func (c *Checkout) ChangePrefixes(ctx context.Context, store *client.Client, added, removed []string, position uint64) error {
+	if c.metadata.IsLazy && len(removed) > 0 {
+		return errors.New("a mount always has the whole tree, so --remove does not apply")
+	}
 	previous := c.GetSettings().Prefixes
 	next, err := c.computePrefixes(added, removed)
 	if err != nil || slices.Equal(next, previous) {

@@ -20,6 +20,10 @@ func (c *Checkout) SaveWithRebase(
 	ctx context.Context, store *client.Client, cache *contentcache.Cache, options SaveOptions, deadline time.Time,
 ) (*SaveResult, error) {
 	options.rebases = true
+	assertedPaths, err := c.listAssertedPaths(options)
+	if err != nil {
+		return nil, err
+	}
 	var renamed []Rename
 	turnContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -30,7 +34,7 @@ func (c *Checkout) SaveWithRebase(
 		}
 		result.Renamed = renamed
 		lost := cmp.Or(result.Receipt, result.Recovered)
-		if lost == nil || lost.Status == client.StatusApplied || len(result.Unresolved) > 0 || hasConflictAt(lost, options.AssertedPaths) {
+		if lost == nil || lost.Status == client.StatusApplied || len(result.Unresolved) > 0 || hasConflictAt(lost, assertedPaths) {
 			return result, nil
 		}
 		if pacer.WaitForTurn(turnContext, *lost) != nil {
@@ -43,7 +47,7 @@ func (c *Checkout) SaveWithRebase(
 		if err != nil {
 			return nil, err
 		}
-		result.StopCauses, err = c.findFailedAssertions(ctx, store.NewSnapshot(head.Position), options.AssertedPaths)
+		result.StopCauses, err = c.findFailedAssertions(ctx, store, head.Position, options)
 		if err != nil || len(result.StopCauses) > 0 {
 			return result, err
 		}

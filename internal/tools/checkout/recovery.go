@@ -16,7 +16,8 @@ import (
 // recoverInterruptedSync makes the records describe the directory, and marks those that have left Head as unaligned.
 // The next move can then have any target: the interrupted one may be unreachable, for example on a full disk.
 func (r *syncRun) recoverInterruptedSync(ctx context.Context) error {
-	if err := r.recoverStagedFiles(); err != nil {
+	// A lazy checkout compares every record with the target, so it needs no marks.
+	if err := r.recoverStagedFiles(); err != nil || r.lazy != nil {
 		return err
 	}
 	if r.metadata.LacksIntents {

@@ -12,7 +12,7 @@ import (
 
 // recordRemovedDirectories gives ConflictDirectoryRemoved to each new file in a tracked directory that the target lacks.
 func (p *preflight) recordRemovedDirectories(ctx context.Context) error {
-	isEmptied, err := p.findEmptiedDirectories()
+	isEmptied, err := p.findEmptiedDirectories(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,12 +63,19 @@ func (p *preflight) recordRemovedDirectories(ctx context.Context) error {
 }
 
 // findEmptiedDirectories returns the directories inside the prefixes all of whose tracked files are in isRemoved.
-func (p *preflight) findEmptiedDirectories() (map[string]bool, error) {
+func (p *preflight) findEmptiedDirectories(ctx context.Context) (map[string]bool, error) {
 	isEmptied, prefixes := localfs.AddAncestors(maps.Keys(p.isRemoved)), p.GetSettings().Prefixes
+	if p.lazy != nil {
+		isLazyDirectoryRemoved, err := p.lazy.findLazyDirectories(ctx)
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(isEmptied, isLazyDirectoryRemoved)
+	}
 	return isEmptied, p.viewState(func(state *transaction) error {
 		cursor := state.records.Cursor()
-		maps.DeleteFunc(isEmptied, func(directory string, _ bool) bool {
-			if directory == "." || p.isRemoved[directory] || !isSelected(directory, prefixes) {
+		maps.DeleteFunc(isEmptied, func(directory string, isCandidate bool) bool {
+			if !isCandidate || directory == "." || p.isRemoved[directory] || !isSelected(directory, prefixes) {
 				return true
 			}
 			prefix := []byte(directory + "/")

@@ -25,7 +25,7 @@ type deletionCheck struct {
 // describeDoubtfulDeletion returns "" unless a deletion needs its path or SaveOptions.AllowDeletions, and has neither.
 func (d *deletionCheck) describeDoubtfulDeletion(ctx context.Context, store *client.Client) (string, error) {
 	namesOnlyAbsentPaths := len(d.options.Paths) > 0 && !slices.ContainsFunc(d.options.Paths, func(path string) bool {
-		return path == "" || d.hasPath(path)
+		return path == "" || d.hasPath(path) || d.hasLazyFilesBelow(path)
 	})
 	if d.options.AllowDeletions || namesOnlyAbsentPaths {
 		return "", nil

@@ -46,8 +46,13 @@ type scanner struct {
 
 // trackedChildren are the records directly inside a directory, and its subdirectories that hold records.
 type trackedChildren struct {
-	files       map[string]record
-	directories map[string]bool
+	files        map[string]record
+	directories  map[string]bool
+	hasLazyFiles bool
+}
+
+func (t *trackedChildren) isEmpty() bool {
+	return len(t.files)+len(t.directories) == 0 && !t.hasLazyFiles
 }
 
 func (s *scanner) scanCheckout(ctx context.Context) error {
@@ -76,9 +81,12 @@ func (s *scanner) scanTree(ctx context.Context, root pathrules.Scope) error {
 }
 
 func (c *Checkout) listTrackedChildren(directory string) (trackedChildren, error) {
-	children := trackedChildren{map[string]record{}, map[string]bool{}}
+	children := trackedChildren{files: map[string]record{}, directories: map[string]bool{}}
 	prefix := []byte(localfs.JoinPath(directory, ""))
-	return children, c.viewState(func(state *transaction) (err error) {
+	err := c.viewState(func(state *transaction) (err error) {
+		if children.hasLazyFiles = state.hasLazyFiles(directory); children.hasLazyFiles {
+			state.addLazySubdirectories(prefix, children.directories)
+		}
 		cursor := state.records.Cursor()
 		for key, value := cursor.Seek(prefix); err == nil && key != nil && bytes.HasPrefix(key, prefix); {
 			name, _, isDirectory := strings.Cut(string(key[len(prefix):]), "/")
@@ -92,6 +100,7 @@ func (c *Checkout) listTrackedChildren(directory string) (trackedChildren, error
 		}
 		return err
 	})
+	return children, err
 }
 
 // scanDirectory returns the subdirectories that have to be scanned.
@@ -110,7 +119,7 @@ func (s *scanner) scanDirectory(
 	if err != nil {
 		return nil, fmt.Errorf("list %q: %w", scope.Path, err)
 	}
-	if scope.Path != "" && len(tracked.files)+len(tracked.directories) == 0 && slices.ContainsFunc(names, isRepositoryName) {
+	if scope.Path != "" && tracked.isEmpty() && slices.ContainsFunc(names, isRepositoryName) {
 		s.addSkipped(scope.Path, "it is a nested git repository or checkout")
 		return nil, nil
 	}

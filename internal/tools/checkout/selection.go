@@ -53,7 +53,7 @@ func (c *Checkout) checkSaveOptions(options SaveOptions, changes *LocalChanges) 
 func (c *Checkout) checkPathsAreKnown(paths []string, changes *LocalChanges) error {
 	return c.viewState(func(state *transaction) error {
 		for _, path := range paths {
-			isTracked := state.hasPathAtOrBelow(recordsBucket, path) || state.hasPathAtOrBelow(unalignedBucket, path) && !c.hasPath(path)
+			isTracked := state.isTrackedAtOrBelow(path) || state.hasPathAtOrBelow(unalignedBucket, path) && !c.hasPath(path)
 			if path != "" && !isTracked && !changes.hasEditAtOrBelow(path) {
 				return c.newUnknownPathError(path, changes.Skipped)
 			}

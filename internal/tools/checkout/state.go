@@ -48,11 +48,13 @@ var (
 	// markersBucket is keyed by the label of each closing conflict marker that a sync has written.
 	// It also maps each label of formatFileLabel to the paths at which such a conflict arose.
 	markersBucket = []byte("markers")
+	// storedDirectoriesBucket, in a lazy checkout, is keyed by each stored directory above a local or a claimed path, and a slash.
+	storedDirectoriesBucket = []byte("stored_directories")
 
 	allBuckets = [][]byte{
 		metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket,
 		ancestorRulesBucket, formerRulesBucket, withheldBucket, unreportedBucket, deletionsBucket, newlyIgnoredBucket, markersBucket,
-		removedDirectoriesBucket,
+		removedDirectoriesBucket, storedDirectoriesBucket,
 	}
 	metadataKey = []byte("metadata")
 )
@@ -80,6 +82,9 @@ type metadata struct {
 	// RecordsDigest is the tree digest of recordsBucket.
 	RecordsDigest client.Hash         `json:"records_digest"`
 	PendingSave   *pendingsave.Record `json:"pending_save,omitempty"`
+	// IsLazy marks the backing directory of a mount. Only that has SyncTimes.
+	IsLazy    bool      `json:"is_lazy,omitempty"`
+	SyncTimes SyncTimes `json:"sync_times,omitempty"`
 }
 
 // fileState is a file's mode and content hash. The zero fileState is an absent file.

@@ -20,7 +20,7 @@ func (r *syncRun) listUnsavedFiles(directory string) (paths []string, err error)
 }
 
 func (r *syncRun) visitUnsavedFiles(state *transaction, cursor *localfs.Cursor, path string, isDirectory bool, visit func(string)) error {
-	isKnown := state.hasPathAtOrBelow(recordsBucket, path) || state.hasPathAtOrBelow(conflictsBucket, path)
+	isKnown := state.isTrackedAtOrBelow(path) || state.hasPathAtOrBelow(conflictsBucket, path)
 	isIncluded := isIncludedByName(r.includedPaths, path, isDirectory) ||
 		overlapsSelection(path, r.includedPaths) && state.hasPathAtOrBelow(newlyIgnoredBucket, path)
 	if !isKnown && !isIncluded {

@@ -63,7 +63,7 @@ func (c *Checkout) listNestedRepositories(updates []*update) (directories []stri
 			for directory := localfs.GetParentPath(current.target.Path); !isVisited[directory]; directory = localfs.GetParentPath(directory) {
 				isVisited[directory] = true
 				hasChild := func(name string) bool { return c.hasPath(directory + "/" + name) }
-				if !state.hasPathAtOrBelow(recordsBucket, directory) && slices.ContainsFunc(repositoryNames, hasChild) {
+				if !state.isTrackedAtOrBelow(directory) && slices.ContainsFunc(repositoryNames, hasChild) {
 					directories = append(directories, directory)
 				}
 			}
@@ -153,7 +153,7 @@ func (f *exposureFinder) searchDirectory(directory string) error {
 			err = f.searchChild(localfs.JoinPath(directory, entry.Name()), entry, tracked)
 		}
 	}
-	if directory != "" && len(tracked.files)+len(tracked.directories) == 0 && hasRepository(entries) {
+	if directory != "" && tracked.isEmpty() && hasRepository(entries) {
 		f.newlyIgnoredFiles = f.newlyIgnoredFiles[:previousCount] // the files of a nested repository were no edits
 	}
 	return err

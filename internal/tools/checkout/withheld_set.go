@@ -176,7 +176,7 @@ func (w *withheldSet) checkPath(index *withheldIndex, candidatePath string) erro
 	}
 	var isTracked bool
 	err := w.checkout.viewState(func(state *transaction) error {
-		isTracked = state.hasPathAtOrBelow(recordsBucket, candidatePath)
+		isTracked = state.isTrackedAtOrBelow(candidatePath)
 		return nil
 	})
 	var original *withheldEntry

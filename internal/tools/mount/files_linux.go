@@ -1,0 +1,290 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// fileHandle is an open file. Each write goes to the backing file at once, so it survives a kill of the mount.
+type fileHandle struct {
+	node *node
+	// file is nil while the file is lazy. The handle then has content.
+	file       *os.File
+	content    []byte
+	isWritable bool
+	// closeTime is when a descriptor of a writable handle was last closed.
+	closeTime time.Time
+}
+
+// getBackingFlags drops O_APPEND, because the kernel supplies offsets, and O_DIRECT, because the buffers are not aligned.
+func getBackingFlags(flags uint32) int {
+	return int(flags)&(syscall.O_ACCMODE|syscall.O_SYNC) | syscall.O_NOFOLLOW
+}
+
+func isWritable(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
+
+func (f *fileSystem) addFileHandle(out *fuse.OpenOut, handle *fileHandle, path string) {
+	handle.node.handles = append(handle.node.handles, handle)
+	out.Fh = f.addHandle(handle)
+	if !isStatePath(path) {
+		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
+	}
+	if !handle.isWritable {
+		out.OpenFlags |= fuse.FOPEN_NOFLUSH
+	}
+}
+
+// Open reads a lazy file, so that a failure of the cluster reaches also a program that ignores the errors of read(2).
+func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if isWritable(in.Flags) {
+		if err := f.claimNode(in.NodeId); err != nil {
+			return f.convertError(err)
+		}
+	}
+	handle := &fileHandle{isWritable: isWritable(in.Flags)}
+	entry, tree := f.getLazyEntry(in.NodeId)
+	var err error
+	if entry != nil && isLockPath(entry.Path) {
+		return f.convertError(f.beginCommand(entry.Path, out))
+	} else if entry != nil {
+		if handle.content, err = tree.ReadContent(f.ctx, entry); err != nil {
+			return f.convertError(remoteError{err})
+		}
+	}
+	return f.convertError(f.runLocked(func() (err error) {
+		handle.node = f.nodes[in.NodeId]
+		path, err := handle.node.getPath()
+		if err == nil && handle.node.entry == nil {
+			handle.file, err = f.openBackingFile(handle.node, path, getBackingFlags(in.Flags))
+		}
+		if err != nil {
+			return err
+		}
+		if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+			f.recordRead(handle.node, path)
+		}
+		f.addFileHandle(out, handle, path)
+		return nil
+	}))
+}
+
+// getLazyEntry returns nil for a local file or a directory.
+func (f *fileSystem) getLazyEntry(id uint64) (*client.Entry, *storedtree.Tree) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.nodes[id].entry, f.tree
+}
+
+func (f *fileSystem) recordRead(opened *node, path string) {
+	if opened.entry != nil || f.overlay.ClaimedFiles[path] {
+		if f.reads.addPath(path); !f.isCommandRunning {
+			f.flushReadLog()
+		}
+	}
+}
+
+// flushReadLog keeps the paths in memory after a failure. The next write lock then fails too.
+func (f *fileSystem) flushReadLog() {
+	if err := f.reads.flush(); err != nil {
+		f.options.ReportError(err)
+	}
+}
+
+// openBackingFile fails with ESTALE if a command has replaced the file of opened.
+func (f *fileSystem) openBackingFile(opened *node, path string, flags int) (*os.File, error) {
+	file, err := f.root.OpenFile(path, flags, 0)
+	if ignoreAbsence(err) != nil {
+		return nil, err
+	} else if err != nil {
+		return nil, syscall.ESTALE
+	}
+	if info, err := file.Stat(); err != nil || localfs.GetInode(info) != opened.backingInode {
+		file.Close()
+		return nil, syscall.ESTALE
+	}
+	return file, nil
+}
+
+// convertToLocal makes the readers of a lazy file see the writes that follow its claim.
+func (f *fileSystem) convertToLocal(claimed *node, path string, found object) {
+	claimed.entry, claimed.backingInode = nil, localfs.GetInode(found.info)
+	for _, handle := range claimed.handles {
+		var err error
+		if handle.file, err = f.openBackingFile(claimed, path, syscall.O_RDONLY); err != nil {
+			f.options.ReportError(fmt.Errorf("a reader of %q keeps the stored content: %w", path, err))
+		}
+	}
+}
+
+func (f *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	var file *os.File
+	var content []byte
+	f.mutex.Lock()
+	switch handle := f.handles[in.Fh].(type) {
+	case *fileHandle:
+		file, content = handle.file, handle.content
+	case *commandHandle:
+		content = handle.content
+	}
+	f.mutex.Unlock()
+	if file == nil {
+		content = content[min(in.Offset, uint64(len(content))):]
+		return fuse.ReadResultData(content[:min(len(content), int(in.Size))]), fuse.OK
+	}
+	count, err := file.ReadAt(buffer[:in.Size], int64(in.Offset))
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return fuse.ReadResultData(buffer[:count]), f.convertError(err)
+}
+
+// getBackingFile returns nil for a handle of a lazy file. The methods of os.File then fail.
+func (f *fileSystem) getBackingFile(handleID uint64) *os.File {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if handle, isFile := f.handles[handleID].(*fileHandle); isFile {
+		return handle.file
+	}
+	return nil
+}
+
+func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	count, err := f.getBackingFile(in.Fh).WriteAt(data, int64(in.Offset))
+	return uint32(count), f.convertError(err)
+}
+
+func (f *fileSystem) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	return f.convertError(unix.Fallocate(int(f.getBackingFile(in.Fh).Fd()), in.Mode, int64(in.Offset), int64(in.Length)))
+}
+
+func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if handle, isFile := f.handles[in.Fh].(*fileHandle); isFile {
+		handle.closeTime = time.Now()
+	}
+	return fuse.OK
+}
+
+func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	if command, isCommand := f.getHandle(in.Fh).(*commandHandle); isCommand {
+		return f.convertError(command.finish())
+	} else if file := f.getBackingFile(in.Fh); file != nil {
+		return f.convertError(file.Sync())
+	}
+	return fuse.OK
+}
+
+func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	f.mutex.Lock()
+	released := f.handles[in.Fh]
+	delete(f.handles, in.Fh)
+	if handle, isFile := released.(*fileHandle); isFile {
+		handle.node.handles = slices.DeleteFunc(handle.node.handles, func(other *fileHandle) bool { return other == handle })
+		handle.file.Close()
+	}
+	f.mutex.Unlock()
+	if command, isCommand := released.(*commandHandle); isCommand {
+		f.convertError(command.finish())
+	}
+}
+
+func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (target []byte, _ fuse.Status) {
+	entry, tree := f.getLazyEntry(header.NodeId)
+	var err error
+	if entry != nil {
+		if target, err = tree.ReadContent(f.ctx, entry); err == nil && !change.IsSymlinkTarget(target) {
+			err = fmt.Errorf("the target of the symlink %q must be 1 to %d bytes without NUL", entry.Path, change.MaxSymlinkBytes)
+		}
+		if err != nil {
+			return nil, f.convertError(remoteError{err})
+		}
+	}
+	err = f.runLocked(func() error {
+		link := f.nodes[header.NodeId]
+		path, err := link.getPath()
+		if err == nil && link.entry == nil {
+			var text string
+			text, err = f.root.Readlink(path)
+			target = []byte(text)
+		}
+		if err != nil {
+			return syscall.ESTALE
+		}
+		f.recordRead(link, path)
+		return nil
+	})
+	return target, f.convertError(err)
+}
+
+func (f *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	err := f.claimNode(in.NodeId)
+	if err == nil {
+		err = f.runLocked(func() error { return f.setAttributes(f.nodes[in.NodeId], in) })
+	}
+	if err != nil {
+		return f.convertError(err)
+	}
+	return f.GetAttr(cancel, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
+}
+
+func (f *fileSystem) setAttributes(changed *node, in *fuse.SetAttrIn) error {
+	file, err := f.pinBackingFile(changed)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	path := mountlock.GetDescriptorPath(file)
+	if size, isSet := in.GetSize(); isSet {
+		// A descriptor may be writable although the file's mode is not.
+		if handle, hasHandle := f.handles[in.Fh].(*fileHandle); hasHandle && handle.isWritable {
+			err = handle.file.Truncate(int64(size))
+		} else {
+			err = os.Truncate(path, int64(size))
+		}
+	}
+	if mode, isSet := in.GetMode(); isSet && err == nil {
+		err = unix.Chmod(path, mode)
+	}
+	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 && err == nil {
+		userID, _ := in.GetUID() // -1 if it is not set
+		groupID, _ := in.GetGID()
+		err = unix.Chown(path, int(int32(userID)), int(int32(groupID)))
+	}
+	if in.Valid&(fuse.FATTR_ATIME|fuse.FATTR_MTIME) != 0 && err == nil {
+		accessTime, _ := in.GetATime() // zero, which keeps the time, if it is not set
+		modificationTime, _ := in.GetMTime()
+		err = os.Chtimes(path, accessTime, modificationTime)
+	}
+	return err
+}
+
+// pinBackingFile returns an O_PATH descriptor of the local file of pinned, which may be a symlink, or be deleted but open.
+func (f *fileSystem) pinBackingFile(pinned *node) (*os.File, error) {
+	for _, handle := range pinned.handles {
+		if handle.file != nil {
+			return os.OpenFile(mountlock.GetDescriptorPath(handle.file), unix.O_PATH, 0)
+		}
+	}
+	path, err := pinned.getPath()
+	if err != nil {
+		return nil, err
+	} else if pinned.directory != nil {
+		return f.root.OpenFile(getRootName(path), unix.O_PATH|unix.O_DIRECTORY, 0)
+	}
+	return f.openBackingFile(pinned, path, unix.O_PATH)
+}

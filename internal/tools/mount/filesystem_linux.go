@@ -1,0 +1,299 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// cacheTimeout is in effect unlimited: every change passes through the kernel, or is followed by a notification.
+const cacheTimeout = 365 * 24 * time.Hour
+
+// fileSystem answers the kernel's requests. It ignores interrupts, because few programs retry a file operation after EINTR.
+type fileSystem struct {
+	fuse.RawFileSystem
+	ctx     context.Context
+	store   *client.Client
+	options Options
+	server  *fuse.Server
+	backing *os.File
+
+	// namespaceLock is held by one command, or by one request that claims a path or changes a directory. It guards local.
+	namespaceLock chan struct{}
+	// local is nil while a command has the backing directory.
+	local *checkout.Checkout
+
+	// mutex guards the other fields. It is never held during a request to the cluster or a notification.
+	mutex sync.Mutex
+	view
+	nodeTable
+	// handles holds a *fileHandle, a *directoryHandle or a *commandHandle for each open file.
+	handles      map[uint64]any
+	lastHandleID uint64
+	reads        readLog
+	// isClaiming means that lazy files may be turning into local ones.
+	isClaiming, isCommandRunning bool
+	commandStartTime             time.Time
+}
+
+func newFileSystem(ctx context.Context, backing *os.File, store *client.Client, options Options) (*fileSystem, error) {
+	root, err := os.OpenRoot(mountlock.GetDescriptorPath(backing))
+	if err != nil {
+		return nil, err
+	}
+	umask := syscall.Umask(0o077)
+	syscall.Umask(umask)
+	f := &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, store: store, options: options, backing: backing,
+		namespaceLock: make(chan struct{}, 1), nodeTable: newNodeTable(), handles: map[uint64]any{},
+		view: view{root: root, umask: uint32(umask), owner: *fuse.CurrentOwner()}, reads: readLog{root: root},
+	}
+	return f, f.openCheckout()
+}
+
+// Init implements fuse.RawFileSystem, as do the other exported methods.
+func (f *fileSystem) Init(server *fuse.Server) { f.server = server }
+
+func isErrno(err error, expected syscall.Errno) bool { return errors.Is(err, expected) }
+
+// remoteError is a failure of the cluster or of the state. It gives EIO, whatever errno it wraps.
+type remoteError struct{ error }
+
+func (f *fileSystem) convertError(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
+		return fuse.Status(errno)
+	}
+	f.options.ReportError(err)
+	return fuse.EIO
+}
+
+// runLocked calls operation with the mutex held, and again after it has loaded each listing that operation lacks.
+func (f *fileSystem) runLocked(operation func() error) error {
+	for {
+		f.mutex.Lock()
+		err := operation()
+		f.mutex.Unlock()
+		missing, isMissing := errors.AsType[*missingListingError](err)
+		if !isMissing {
+			return err
+		}
+		if _, err := missing.tree.ListDirectory(f.ctx, missing.directory); err != nil {
+			return remoteError{err}
+		}
+	}
+}
+
+func (f *fileSystem) addHandle(handle any) uint64 {
+	f.lastHandleID++
+	f.handles[f.lastHandleID] = handle
+	return f.lastHandleID
+}
+
+func (f *fileSystem) getHandle(id uint64) any {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.handles[id]
+}
+
+func getCacheTimeout(path string) time.Duration {
+	if isStatePath(path) {
+		return 0
+	}
+	return cacheTimeout
+}
+
+// fillEntry gives the kernel one more reference to the node of found, which is the child name of parent at path.
+func (f *fileSystem) fillEntry(out *fuse.EntryOut, parent *node, name, path string, found object) *node {
+	child := parent.directory.children[name]
+	switch {
+	case child != nil && child.entry != nil && found.info != nil && f.isClaiming:
+		f.convertToLocal(child, path, found)
+	case child != nil && f.isCommandRunning && child.hasWriter():
+		found, _ = f.findNodeObject(child) // a sync moves a file that has a writer back
+	case child == nil || !child.matchesObject(found):
+		child = f.addNode(parent, name, found)
+	}
+	child.lookupCount++
+	out.NodeId = child.id
+	f.fillAttributes(&out.Attr, child.id, found)
+	out.SetEntryTimeout(getCacheTimeout(path))
+	out.SetAttrTimeout(getCacheTimeout(path))
+	return child
+}
+
+func (f *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if len(name) > change.MaxComponentBytes {
+		return fuse.Status(syscall.ENAMETOOLONG)
+	}
+	return f.convertError(f.runLocked(func() error {
+		parent := f.nodes[header.NodeId]
+		path, err := parent.getChildPath(name)
+		if err != nil {
+			return syscall.ENOENT
+		}
+		found, err := f.findObject(path)
+		switch {
+		case err != nil:
+			return err
+		case !found.isAbsent():
+			f.fillEntry(out, parent, name, path, found)
+		case isStatePath(path) || !parent.directory.addAbsentName(name):
+			return syscall.ENOENT
+		default:
+			*out = fuse.EntryOut{}
+			out.SetEntryTimeout(cacheTimeout)
+		}
+		return nil
+	}))
+}
+
+func (f *fileSystem) Forget(id, lookupCount uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.forgetNode(id, lookupCount)
+}
+
+// findNodeObject fails with ESTALE for a local file that is closed and has been replaced.
+func (f *fileSystem) findNodeObject(current *node) (found object, err error) {
+	if current.entry != nil {
+		return object{entry: &client.DirectoryEntry{Entry: *current.entry}}, nil
+	}
+	for _, handle := range current.handles {
+		if handle.file != nil {
+			found.info, err = handle.file.Stat()
+			return found, err
+		}
+	}
+	path, err := current.getPath()
+	if err == nil {
+		found.info, err = f.root.Lstat(getRootName(path))
+	}
+	if current.directory != nil && !found.isDirectory() {
+		return object{entry: &client.DirectoryEntry{IsDirectory: true}}, nil
+	} else if ignoreAbsence(err) == nil && !current.matchesObject(found) {
+		err = syscall.ESTALE
+	}
+	return found, err
+}
+
+func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.convertError(f.runLocked(func() error {
+		current := f.nodes[in.NodeId]
+		found, err := f.findNodeObject(current)
+		if err != nil {
+			return err
+		}
+		f.fillAttributes(&out.Attr, current.id, found)
+		path, err := current.getPath()
+		if out.SetTimeout(getCacheTimeout(path)); err != nil && found.info == nil {
+			out.Nlink = 0
+		}
+		return nil
+	}))
+}
+
+func (f *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	var status syscall.Statfs_t
+	err := syscall.Fstatfs(int(f.backing.Fd()), &status)
+	out.FromStatfsT(&status)
+	return f.convertError(err)
+}
+
+// directoryHandle has the names from the last read at offset 0.
+type directoryHandle struct{ names []string }
+
+func (f *fileSystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	out.Fh = f.addHandle(new(directoryHandle))
+	return fuse.OK
+}
+
+func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.handles, in.Fh)
+}
+
+// ReadDirPlus is the only way in which the kernel lists a directory, because go-fuse does not enable READDIRPLUS_AUTO.
+func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return f.convertError(f.runLocked(func() error {
+		parent, handle := f.nodes[in.NodeId], f.handles[in.Fh].(*directoryHandle)
+		path, err := parent.getPath()
+		if err != nil {
+			return syscall.ENOENT
+		}
+		directory, err := f.openDirectory(path)
+		if err != nil {
+			return err
+		}
+		defer directory.close()
+		if in.Offset == 0 || handle.names == nil {
+			names, err := directory.listNames()
+			if err != nil {
+				return err
+			}
+			handle.names = append([]string{".", ".."}, names...)
+		}
+		return f.addDirectoryEntries(out, parent, directory, handle.names, in.Offset)
+	}))
+}
+
+func (f *fileSystem) addDirectoryEntries(out *fuse.DirEntryList, parent *node, directory viewDirectory, names []string, offset uint64) error {
+	for index := offset; index < uint64(len(names)); index++ {
+		name := names[index]
+		path, entry := localfs.JoinPath(directory.path, name), fuse.DirEntry{Name: name, Off: index + 1, Mode: syscall.S_IFDIR, Ino: parent.id}
+		if name == "." || name == ".." {
+			if out.AddDirLookupEntry(entry) == nil {
+				break
+			}
+			continue
+		}
+		found, err := directory.findObject(path)
+		if err != nil && len(out.Bytes()) == 0 {
+			return err
+		} else if err != nil {
+			break // the next request starts with this name
+		} else if found.isAbsent() {
+			continue
+		}
+		var lookup fuse.EntryOut
+		child := f.fillEntry(&lookup, parent, name, path, found)
+		entry.Mode, entry.Ino = lookup.Mode, child.id
+		added := out.AddDirLookupEntry(entry)
+		if added == nil {
+			f.forgetNode(child.id, 1)
+			break
+		}
+		*added = lookup
+	}
+	return nil
+}
+
+func (f *fileSystem) FsyncDir(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
+	path, err := f.getNodePath(in.NodeId)
+	if err == nil {
+		err = localfs.FlushPaths(f.root, []string{getRootName(path)})
+	}
+	return f.convertError(err)
+}
+
+func (f *fileSystem) getNodePath(id uint64) (string, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.nodes[id].getPath()
+}

@@ -1,0 +1,35 @@
+// Package mount serves a lazy checkout through FUSE.
+//
+// The mount shows the backing directory on top of the stored tree. The backing directory is a checkout of only
+// the paths that were touched, so the commands of package checkout run on it unchanged. docs/internals/mount.md has the protocols.
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/contentcache"
+)
+
+// Options are the parameters of Run.
+type Options struct {
+	IsReadOnly bool
+	// Connect gets the servers of an earlier mount of the directory, or none. It returns those that it has used. Run closes the client.
+	Connect func(servers []string) (*client.Client, []string, error)
+	// ResolvePosition returns the position to show. isExplicit is false for the default, which an earlier mount's position overrides.
+	ResolvePosition func(context.Context, *client.Client) (position uint64, isExplicit bool, _ error)
+	// Cache may be nil.
+	Cache *contentcache.Cache
+	// ReportReady is called once the directory can be used.
+	ReportReady func(position uint64) error
+	// ReportError gets the cause of each EIO. It must not block.
+	ReportError func(error)
+}
+
+var errNoFUSE = errors.New("FUSE is not available")
+
+func newNoFUSEError(cause error) error {
+	return fmt.Errorf("%w (%w); use `cutlog checkout`, with --prefix for a part of the tree", errNoFUSE, cause)
+}

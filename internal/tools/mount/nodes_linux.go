@@ -1,0 +1,147 @@
+package mount
+
+import (
+	"strings"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+// maxAbsentNames bounds the negative entries that the kernel may cache for one directory.
+const maxAbsentNames = 256
+
+// node is an inode that the kernel holds. A file that a command replaces gets a new node, so its readers keep the old content.
+type node struct {
+	id, lookupCount uint64
+	// parent is nil for the root, and for a node that has left the tree.
+	parent *node
+	name   string
+	// entry is set for a lazy file, and backingInode for a local one.
+	entry        *client.Entry
+	backingInode uint64
+	// directory is set for a directory.
+	directory *directoryNode
+	handles   []*fileHandle
+}
+
+type directoryNode struct {
+	children map[string]*node
+	// absentNames are the negative entries that the kernel may have cached.
+	absentNames map[string]bool
+}
+
+// getPath fails with ESTALE if n or a directory above it has left the tree. The kernel then looks up the path again.
+func (n *node) getPath() (string, error) {
+	if n.id == fuse.FUSE_ROOT_ID {
+		return "", nil
+	} else if n.parent == nil {
+		return "", syscall.ESTALE
+	}
+	return n.parent.getChildPath(n.name)
+}
+
+func (n *node) getChildPath(name string) (string, error) {
+	path, err := n.getPath()
+	return localfs.JoinPath(path, name), err
+}
+
+// matchesObject reports whether the kernel's cache of n is valid for found.
+func (n *node) matchesObject(found object) bool {
+	switch {
+	case found.isAbsent() || found.isDirectory() || n.directory != nil:
+		return n.directory != nil && found.isDirectory()
+	case found.info != nil:
+		return n.backingInode == localfs.GetInode(found.info)
+	}
+	return n.entry != nil && n.entry.Version == found.entry.Version
+}
+
+func (n *node) hasWriter() bool {
+	for _, handle := range n.handles {
+		if handle.isWritable {
+			return true
+		}
+	}
+	return false
+}
+
+// detach accepts the nil node.
+func (n *node) detach() {
+	if n != nil && n.parent != nil {
+		delete(n.parent.directory.children, n.name)
+		n.parent = nil
+	}
+}
+
+// attach replaces any child of parent with that name.
+func (n *node) attach(parent *node, name string) {
+	parent.directory.children[name].detach()
+	delete(parent.directory.absentNames, name)
+	n.parent, n.name, parent.directory.children[name] = parent, name, n
+}
+
+// addAbsentName reports whether the kernel may cache that name is absent.
+func (d *directoryNode) addAbsentName(name string) bool {
+	if len(d.absentNames) < maxAbsentNames {
+		d.rememberAbsentName(name)
+	}
+	return d.absentNames[name]
+}
+
+func (d *directoryNode) rememberAbsentName(name string) {
+	if d.absentNames == nil {
+		d.absentNames = map[string]bool{}
+	}
+	d.absentNames[name] = true
+}
+
+// nodeTable holds the nodes by ID. IDs are never reused, and are also the inode numbers.
+type nodeTable struct {
+	nodes  map[uint64]*node
+	lastID uint64
+}
+
+func newNodeTable() nodeTable {
+	root := &node{id: fuse.FUSE_ROOT_ID, directory: &directoryNode{children: map[string]*node{}}}
+	return nodeTable{map[uint64]*node{root.id: root}, root.id}
+}
+
+func (t *nodeTable) addNode(parent *node, name string, found object) *node {
+	t.lastID++
+	added := &node{id: t.lastID}
+	switch {
+	case found.isDirectory():
+		added.directory = &directoryNode{children: map[string]*node{}}
+	case found.info != nil:
+		added.backingInode = localfs.GetInode(found.info)
+	default:
+		added.entry = &found.entry.Entry
+	}
+	added.attach(parent, name)
+	t.nodes[added.id] = added
+	return added
+}
+
+// findNode returns nil if the kernel does not hold path.
+func (t *nodeTable) findNode(path string) *node {
+	current := t.nodes[fuse.FUSE_ROOT_ID]
+	for name := range strings.SplitSeq(path, "/") {
+		if current == nil || current.directory == nil {
+			return nil
+		}
+		current = current.directory.children[name]
+	}
+	return current
+}
+
+func (t *nodeTable) forgetNode(id, lookupCount uint64) {
+	if forgotten := t.nodes[id]; forgotten != nil && id != fuse.FUSE_ROOT_ID {
+		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
+			forgotten.detach()
+			delete(t.nodes, id)
+		}
+	}
+}
