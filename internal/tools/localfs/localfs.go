@@ -60,6 +60,20 @@ func ResolveDirectory(directory string) (string, error) {
 	return filepath.EvalSymlinks(absolute)
 }
 
+const descriptorDirectory = "/proc/self/fd/"
+
+// GetDescriptorPath returns a path by which this process reaches file on Linux, also if it is deleted or is hidden by a mount.
+func GetDescriptorPath(file *os.File) string { return fmt.Sprint(descriptorDirectory, file.Fd()) }
+
+// ResolveRootName is ResolveDirectory for the name of root. It does not walk the
+// target of a GetDescriptorPath, which would deadlock the process that serves a mount on the way.
+func ResolveRootName(root *os.Root) (string, error) {
+	if strings.HasPrefix(root.Name(), descriptorDirectory) {
+		return os.Readlink(root.Name())
+	}
+	return ResolveDirectory(root.Name())
+}
+
 // HasPath does not follow a symlink at path.
 func HasPath(root *os.Root, path string) bool {
 	_, err := root.Lstat(path)

@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 const (
@@ -27,7 +28,7 @@ type commandHandle struct {
 
 // openCheckout loads the state of the backing directory. It needs namespaceLock.
 func (f *fileSystem) openCheckout() error {
-	local, err := checkout.OpenLazy(mountlock.GetDescriptorPath(f.backing))
+	local, err := checkout.OpenLazy(localfs.GetDescriptorPath(f.backing))
 	if err != nil {
 		return err
 	}

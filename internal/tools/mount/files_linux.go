@@ -14,7 +14,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -32,15 +31,15 @@ type fileHandle struct {
 
 // getBackingFlags drops O_APPEND, because the kernel supplies offsets, and O_DIRECT, because the buffers are not aligned.
 func getBackingFlags(flags uint32) int {
-	return int(flags)&(syscall.O_ACCMODE|syscall.O_SYNC) | syscall.O_NOFOLLOW
+	return int(flags) & (syscall.O_ACCMODE | syscall.O_SYNC)
 }
 
 func isWritable(flags uint32) bool { return flags&syscall.O_ACCMODE != syscall.O_RDONLY }
 
-func (f *fileSystem) addFileHandle(out *fuse.OpenOut, handle *fileHandle, path string) {
+func (f *fileSystem) addFileHandle(out *fuse.OpenOut, handle *fileHandle) {
 	handle.node.handles = append(handle.node.handles, handle)
 	out.Fh = f.addHandle(handle)
-	if !isStatePath(path) {
+	if path, _ := handle.node.getPath(); !isStatePath(path) {
 		out.OpenFlags |= fuse.FOPEN_KEEP_CACHE
 	}
 	if !handle.isWritable {
@@ -67,17 +66,15 @@ func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	}
 	return f.convertError(f.runLocked(func() (err error) {
 		handle.node = f.nodes[in.NodeId]
-		path, err := handle.node.getPath()
-		if err == nil && handle.node.entry == nil {
-			handle.file, err = f.openBackingFile(handle.node, path, getBackingFlags(in.Flags))
-		}
-		if err != nil {
-			return err
+		if handle.node.entry == nil {
+			if handle.file, err = f.openBackingFile(handle.node, getBackingFlags(in.Flags)); err != nil {
+				return err
+			}
 		}
 		if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-			f.recordRead(handle.node, path)
+			f.recordRead(handle.node)
 		}
-		f.addFileHandle(out, handle, path)
+		f.addFileHandle(out, handle)
 		return nil
 	}))
 }
@@ -89,8 +86,8 @@ func (f *fileSystem) getLazyEntry(id uint64) (*client.Entry, *storedtree.Tree) {
 	return f.nodes[id].entry, f.tree
 }
 
-func (f *fileSystem) recordRead(opened *node, path string) {
-	if opened.entry != nil || f.overlay.ClaimedFiles[path] {
+func (f *fileSystem) recordRead(opened *node) {
+	if path, err := opened.getPath(); err == nil && (opened.entry != nil || f.overlay.ClaimedFiles[path]) {
 		if f.reads.addPath(path); !f.isCommandRunning {
 			f.flushReadLog()
 		}
@@ -105,14 +102,26 @@ func (f *fileSystem) flushReadLog() {
 }
 
 // openBackingFile fails with ESTALE if a command has replaced the file of opened.
-func (f *fileSystem) openBackingFile(opened *node, path string, flags int) (*os.File, error) {
-	file, err := f.root.OpenFile(path, flags, 0)
-	if ignoreAbsence(err) != nil {
-		return nil, err
-	} else if err != nil {
-		return nil, syscall.ESTALE
+func (f *fileSystem) openBackingFile(opened *node, flags int) (*os.File, error) {
+	if file := opened.getOpenFile(); file != nil && opened.parent == nil {
+		return os.OpenFile(localfs.GetDescriptorPath(file), flags, 0)
 	}
-	if info, err := file.Stat(); err != nil || localfs.GetInode(info) != opened.backingInode {
+	path, err := opened.getPath()
+	if err != nil {
+		return nil, err
+	}
+	var file *os.File
+	err = f.withParentDescriptor(path, func(parent int, name string) error {
+		descriptor, err := unix.Openat(parent, name, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+		file = os.NewFile(uintptr(descriptor), name)
+		return err
+	})
+	if err != nil && (ignoreAbsence(err) == nil || isErrno(err, syscall.ELOOP)) {
+		return nil, syscall.ESTALE
+	} else if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err != nil || !opened.matchesObject(object{info: info}) {
 		file.Close()
 		return nil, syscall.ESTALE
 	}
@@ -124,7 +133,7 @@ func (f *fileSystem) convertToLocal(claimed *node, path string, found object) {
 	claimed.entry, claimed.backingInode = nil, localfs.GetInode(found.info)
 	for _, handle := range claimed.handles {
 		var err error
-		if handle.file, err = f.openBackingFile(claimed, path, syscall.O_RDONLY); err != nil {
+		if handle.file, err = f.openBackingFile(claimed, syscall.O_RDONLY); err != nil {
 			f.options.ReportError(fmt.Errorf("a reader of %q keeps the stored content: %w", path, err))
 		}
 	}
@@ -216,17 +225,18 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (target 
 	}
 	err = f.runLocked(func() error {
 		link := f.nodes[header.NodeId]
-		path, err := link.getPath()
-		if err == nil && link.entry == nil {
-			var text string
-			text, err = f.root.Readlink(path)
-			target = []byte(text)
+		if f.recordRead(link); link.entry != nil {
+			return nil
 		}
+		file, err := f.openBackingFile(link, unix.O_PATH)
 		if err != nil {
-			return syscall.ESTALE
+			return err
 		}
-		f.recordRead(link, path)
-		return nil
+		defer file.Close()
+		target = make([]byte, unix.PathMax)
+		length, err := unix.Readlinkat(int(file.Fd()), "", target)
+		target = target[:max(length, 0)]
+		return err
 	})
 	return target, f.convertError(err)
 }
@@ -243,12 +253,12 @@ func (f *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fu
 }
 
 func (f *fileSystem) setAttributes(changed *node, in *fuse.SetAttrIn) error {
-	file, err := f.pinBackingFile(changed)
+	file, err := f.openBackingFile(changed, unix.O_PATH)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	path := mountlock.GetDescriptorPath(file)
+	path := localfs.GetDescriptorPath(file)
 	if size, isSet := in.GetSize(); isSet {
 		// A descriptor may be writable although the file's mode is not.
 		if handle, hasHandle := f.handles[in.Fh].(*fileHandle); hasHandle && handle.isWritable {
@@ -271,20 +281,4 @@ func (f *fileSystem) setAttributes(changed *node, in *fuse.SetAttrIn) error {
 		err = os.Chtimes(path, accessTime, modificationTime)
 	}
 	return err
-}
-
-// pinBackingFile returns an O_PATH descriptor of the local file of pinned, which may be a symlink, or be deleted but open.
-func (f *fileSystem) pinBackingFile(pinned *node) (*os.File, error) {
-	for _, handle := range pinned.handles {
-		if handle.file != nil {
-			return os.OpenFile(mountlock.GetDescriptorPath(handle.file), unix.O_PATH, 0)
-		}
-	}
-	path, err := pinned.getPath()
-	if err != nil {
-		return nil, err
-	} else if pinned.directory != nil {
-		return f.root.OpenFile(getRootName(path), unix.O_PATH|unix.O_DIRECTORY, 0)
-	}
-	return f.openBackingFile(pinned, path, unix.O_PATH)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
-	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -48,7 +47,7 @@ type fileSystem struct {
 }
 
 func newFileSystem(ctx context.Context, backing *os.File, store *client.Client, options Options) (*fileSystem, error) {
-	root, err := os.OpenRoot(mountlock.GetDescriptorPath(backing))
+	root, err := os.OpenRoot(localfs.GetDescriptorPath(backing))
 	if err != nil {
 		return nil, err
 	}
@@ -172,11 +171,9 @@ func (f *fileSystem) findNodeObject(current *node) (found object, err error) {
 	if current.entry != nil {
 		return object{entry: &client.DirectoryEntry{Entry: *current.entry}}, nil
 	}
-	for _, handle := range current.handles {
-		if handle.file != nil {
-			found.info, err = handle.file.Stat()
-			return found, err
-		}
+	if file := current.getOpenFile(); file != nil {
+		found.info, err = file.Stat()
+		return found, err
 	}
 	path, err := current.getPath()
 	if err == nil {

@@ -39,9 +39,11 @@ func (f *fileSystem) changeNamespace(change func() error) error {
 	}
 	defer f.unlockNamespace()
 	if f.local == nil {
-		if _, err := f.reloadCheckout(true); err != nil {
+		notifications, err := f.reloadCheckout(true)
+		if err != nil {
 			return err
 		}
+		go sendNotifications(f.server, notifications) // they wait for the directory's lock, which this request holds
 	}
 	return change()
 }
@@ -189,8 +191,7 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	handle.node = f.nodes[out.NodeId]
-	path, _ := handle.node.getPath() // only a state file is not cached
-	f.addFileHandle(&out.OpenOut, handle, path)
+	f.addFileHandle(&out.OpenOut, handle)
 	return fuse.OK
 }
 
@@ -245,10 +246,21 @@ func (f *fileSystem) removeChild(parentID uint64, name string) error {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if err := f.root.Remove(removed.path); ignoreAbsence(err) != nil {
+	return f.removeNode(removed.getNode(), func() error { return ignoreAbsence(f.root.Remove(removed.path)) })
+}
+
+// removeNode calls remove, which deletes or replaces the backing file of removed. That may be nil.
+func (f *fileSystem) removeNode(removed *node, remove func() error) error {
+	var file *os.File
+	if removed != nil && removed.backingInode != 0 {
+		file, _ = f.openBackingFile(removed, unix.O_PATH) // without it, a late request gets ESTALE
+	}
+	if err := remove(); err != nil || removed == nil {
+		file.Close()
 		return err
 	}
-	removed.getNode().detach()
+	removed.detach()
+	removed.removedFile = file
 	return nil
 }
 
@@ -312,22 +324,21 @@ func (f *fileSystem) claimTree(root child) error {
 func (f *fileSystem) renameChild(source, target child, flags uint) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	err := f.withParentDescriptor(source.path, func(sourceParent int, _ string) error {
-		return f.withParentDescriptor(target.path, func(targetParent int, _ string) error {
-			return unix.Renameat2(sourceParent, source.name, targetParent, target.name, flags)
+	rename := func() error {
+		return f.withParentDescriptor(source.path, func(sourceParent int, _ string) error {
+			return f.withParentDescriptor(target.path, func(targetParent int, _ string) error {
+				return unix.Renameat2(sourceParent, source.name, targetParent, target.name, flags)
+			})
 		})
-	})
-	if err != nil {
+	}
+	moved, replaced, exchanged := source.getNode(), target.getNode(), (*node)(nil)
+	if flags&unix.RENAME_EXCHANGE != 0 {
+		replaced, exchanged = nil, replaced
+	}
+	if err := f.removeNode(replaced, rename); err != nil {
 		return err
 	}
-	moved, replaced := source.getNode(), target.getNode()
-	moved.detach()
-	replaced.detach()
-	if moved != nil {
-		moved.attach(target.parent, target.name)
-	}
-	if replaced != nil && flags&unix.RENAME_EXCHANGE != 0 {
-		replaced.attach(source.parent, source.name)
-	}
+	moved.attach(target.parent, target.name)
+	exchanged.attach(source.parent, source.name)
 	return nil
 }

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"os"
 	"strings"
 	"syscall"
 
@@ -25,6 +26,8 @@ type node struct {
 	// directory is set for a directory.
 	directory *directoryNode
 	handles   []*fileHandle
+	// removedFile is an O_PATH descriptor of a local file that has left the tree. A request that found it earlier may still open it.
+	removedFile *os.File
 }
 
 type directoryNode struct {
@@ -59,6 +62,16 @@ func (n *node) matchesObject(found object) bool {
 	return n.entry != nil && n.entry.Version == found.entry.Version
 }
 
+// getOpenFile returns any descriptor of the local file of n, or nil.
+func (n *node) getOpenFile() *os.File {
+	for _, handle := range n.handles {
+		if handle.file != nil {
+			return handle.file
+		}
+	}
+	return n.removedFile
+}
+
 func (n *node) hasWriter() bool {
 	for _, handle := range n.handles {
 		if handle.isWritable {
@@ -76,8 +89,12 @@ func (n *node) detach() {
 	}
 }
 
-// attach replaces any child of parent with that name.
+// attach replaces any child of parent with that name. It accepts the nil node.
 func (n *node) attach(parent *node, name string) {
+	if n == nil {
+		return
+	}
+	n.detach()
 	parent.directory.children[name].detach()
 	delete(parent.directory.absentNames, name)
 	n.parent, n.name, parent.directory.children[name] = parent, name, n
@@ -141,6 +158,7 @@ func (t *nodeTable) forgetNode(id, lookupCount uint64) {
 	if forgotten := t.nodes[id]; forgotten != nil && id != fuse.FUSE_ROOT_ID {
 		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
 			forgotten.detach()
+			forgotten.removedFile.Close()
 			delete(t.nodes, id)
 		}
 	}

@@ -38,7 +38,7 @@ func Run(ctx context.Context, directory string, options Options) error {
 	}
 	defer backing.Close()
 	defer removeUnusedBackingDirectory(directory)
-	store, err := prepareCheckout(ctx, mountlock.GetDescriptorPath(backing), options)
+	store, err := prepareCheckout(ctx, localfs.GetDescriptorPath(backing), options)
 	if err != nil {
 		return err
 	}

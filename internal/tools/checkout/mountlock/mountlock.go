@@ -33,9 +33,6 @@ func IsMounted(directory string) bool {
 	return err == nil
 }
 
-// GetDescriptorPath returns a path by which this process reaches file, also below a mount.
-func GetDescriptorPath(file *os.File) string { return fmt.Sprintf("/proc/self/fd/%d", file.Fd()) }
-
 // FormatContent returns the content of the lock files of the mount that has backing open.
 func FormatContent(backing *os.File) ([]byte, error) {
 	info, err := backing.Stat()
@@ -82,7 +79,7 @@ func openBackingDirectory(lockFile io.Reader) (*os.File, error) {
 }
 
 // GetBackingDirectory returns a path that is valid until Release, even if the mount's process ends.
-func (l *Lock) GetBackingDirectory() string { return GetDescriptorPath(l.backing) }
+func (l *Lock) GetBackingDirectory() string { return localfs.GetDescriptorPath(l.backing) }
 
 // Release accepts the nil Lock, and may be called again.
 func (l *Lock) Release() error {

@@ -19,11 +19,11 @@ import (
 const stampFile = localfs.StateDirectory + "/stamp"
 
 func (d *Database) formatRootIdentity() (string, error) {
-	root, rootErr := localfs.ResolveDirectory(d.root.Name())
 	info, err := d.root.Lstat(".")
-	if err := errors.Join(rootErr, err); err != nil {
+	if err != nil {
 		return "", err
 	}
+	root := d.root.Name() + "/." // the name may be a symlink
 	return fmt.Sprintf("%d %d %x\n", localfs.GetInode(info), localfs.GetBirthTime(d.root, "."), localfs.GetFileHandle(root)), nil
 }
 
@@ -60,7 +60,7 @@ func (d *Database) isStampOutdated() bool {
 // attributes, and its first line. That identifies the root, because a later directory can have the same path.
 func (d *Database) locateGenerationCopy() (path, header string, _ error) {
 	cacheDirectory, cacheErr := contentcache.GetDefaultDirectory()
-	root, rootErr := localfs.ResolveDirectory(d.root.Name())
+	root, rootErr := localfs.ResolveRootName(d.root)
 	header, err := d.formatRootIdentity()
 	if err := errors.Join(cacheErr, rootErr, err); err != nil {
 		return "", "", err
