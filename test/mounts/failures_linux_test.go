@@ -151,13 +151,12 @@ func TestMountWorksWithoutRoot(t *testing.T) {
 		command.Path, command.Dir, command.Env = binary, home, append(command.Env, "CUTLOG_CACHE_DIR="+filepath.Join(home, "cache"))
 		command.SysProcAttr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
 	}
-	runScript := func(script string) string {
+	runScript := func(script string) {
 		command := f.newScriptCommand(home, "cd work; "+script)
 		mounted.prepareCommand(command)
 		command.Path, command.Args[len(command.Args)-1] = "/bin/sh", binary
 		output, err := command.CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		return string(output)
 	}
 	mounted.start()
 	runScript("echo 2 >>d/file; chmod 444 d/file; cp d/file d/copy")

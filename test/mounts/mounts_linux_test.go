@@ -5,7 +5,6 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,14 +31,13 @@ const (
 // fixture lets this package add methods.
 type fixture struct{ *campaigntest.Fixture }
 
-// requireFUSE skips the test without FUSE, except in CI, where it fails.
+// requireFUSE skips the test if the kernel refuses FUSE.
 func requireFUSE(t *testing.T) {
 	testcluster.FindProgram(t, "fusermount3")
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil && os.Getenv("CI") == "" {
+	if err != nil {
 		t.Skip(err)
 	}
-	require.NoError(t, err)
 	device.Close()
 }
 
@@ -53,7 +51,8 @@ func startFixture(t *testing.T, files tree) *fixture {
 
 func startCluster(t *testing.T) *fixture {
 	requireFUSE(t)
-	return &fixture{campaigntest.StartCluster(t)}
+	cluster := testcluster.StartWithoutArchive(t, "--sequencers", "1", "--indexers", "1")
+	return &fixture{&campaigntest.Fixture{Cluster: cluster, T: t, Store: cluster.Dial()}}
 }
 
 // mountProcess is a `cutlog mount`. It is killed after testcluster.Timeout, which ends every access that hangs.
@@ -107,7 +106,7 @@ func (m *mountProcess) start(arguments ...string) string {
 		require.NotRegexp(m.T, "DATA RACE|panic", m.stderr.String())
 	})
 	line, err := bufio.NewReader(stdout).ReadString('\n')
-	if err == io.EOF {
+	if err != nil {
 		require.NoError(m.T, waitForExit(), "%s", &m.stderr)
 	}
 	require.True(m.T, strings.HasPrefix(line, "ready"), line)

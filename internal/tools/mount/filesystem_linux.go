@@ -246,11 +246,11 @@ func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.D
 			}
 			handle.names = append([]string{".", ".."}, names...)
 		}
-		return f.addDirectoryEntries(out, parent, directory, handle.names, in.Offset)
+		return f.addEntries(out, parent, directory, handle.names, in.Offset)
 	}))
 }
 
-func (f *fileSystem) addDirectoryEntries(out *fuse.DirEntryList, parent *node, directory viewDirectory, names []string, offset uint64) error {
+func (f *fileSystem) addEntries(out *fuse.DirEntryList, parent *node, directory viewDirectory, names []string, offset uint64) error {
 	for index := offset; index < uint64(len(names)); index++ {
 		name := names[index]
 		path, entry := localfs.JoinPath(directory.path, name), fuse.DirEntry{Name: name, Off: index + 1, Mode: syscall.S_IFDIR, Ino: parent.id}
@@ -261,10 +261,10 @@ func (f *fileSystem) addDirectoryEntries(out *fuse.DirEntryList, parent *node, d
 			continue
 		}
 		found, err := directory.findObject(path)
-		if err != nil && len(out.Bytes()) == 0 {
-			return err
+		if err != nil && len(out.Bytes()) > 0 {
+			return nil //nolint:nilerr // the next request starts with this name
 		} else if err != nil {
-			break // the next request starts with this name
+			return err
 		} else if found.isAbsent() {
 			continue
 		}

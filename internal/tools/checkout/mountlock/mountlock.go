@@ -1,7 +1,8 @@
 // Package mountlock gives a command the backing directory of a mount.
 //
 // The mount serves two virtual files. While one is open, the mount has closed the checkout's state, and delays
-// every change of its namespace. An fsync ends that, and returns once the mount shows the command's result. So does a kill, without the wait.
+// every change of its namespace. An fsync ends that, and returns once the mount shows the command's result.
+// A kill ends it too.
 package mountlock
 
 import (
