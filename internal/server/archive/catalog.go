@@ -52,6 +52,15 @@ func (s Store) readPage(ctx context.Context, file checkpoint.File) (*checkpoint.
 	return page, nil
 }
 
+// CacheNewestPages reads the pages of subtree that the addition of a later entry replaces.
+func (s Store) CacheNewestPages(ctx context.Context, subtree checkpoint.PageReference) error {
+	page, err := s.readPage(ctx, subtree.File)
+	if err != nil || len(page.Children) == 0 {
+		return err
+	}
+	return s.CacheNewestPages(ctx, page.Children[len(page.Children)-1])
+}
+
 // listingItem is an entry, or a page that a listing has yet to read.
 type listingItem struct {
 	// The item with the highest rank is next. On a tie pages precede entries, and wider entries narrower ones.
@@ -61,22 +70,21 @@ type listingItem struct {
 }
 
 func appendListingItems(items []listingItem, page *checkpoint.Page, selection *checkpoint.Selection) []listingItem {
-	getRank := func(bounds *checkpoint.Selection) uint64 {
+	getRank := func(first, through uint64) uint64 {
 		if selection.OldestFirst {
-			return ^bounds.First
+			return ^first
 		}
-		return bounds.Through
+		return through
 	}
 	for index := range page.Entries {
-		if entry := &page.Entries[index]; selection.Kinds&(1<<entry.Kind) != 0 {
-			if bounds := entry.GetSelection(); selection.Overlaps(&bounds) {
-				items = append(items, listingItem{rank: getRank(&bounds), width: bounds.Through - bounds.First, entry: entry})
-			}
+		if entry := &page.Entries[index]; selection.Matches(entry) {
+			first := entry.GetStart()
+			items = append(items, listingItem{rank: getRank(first, entry.Through), width: entry.Through - first, entry: entry})
 		}
 	}
 	for index := range page.Children {
 		if child := &page.Children[index]; selection.Overlaps(&child.Selection) {
-			items = append(items, listingItem{rank: getRank(&child.Selection), width: ^uint64(0), page: &child.File})
+			items = append(items, listingItem{rank: getRank(child.First, child.Through), width: ^uint64(0), page: &child.File})
 		}
 	}
 	slices.SortStableFunc(items, func(a, b listingItem) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.width, b.width)) })

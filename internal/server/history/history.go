@@ -62,6 +62,8 @@ type History struct {
 	cache        blockCache
 	searches     searchTable
 	searchCaches atomic.Pointer[searchCaches]
+	// maxScanLength is the constant of that name, except in tests.
+	maxScanLength uint64
 	// lastScanTime is when a scan last found winners before the slots, or nil.
 	lastScanTime              atomic.Pointer[time.Time]
 	directoryCursors          *lru.Cache[string, *directoryCursor]
@@ -79,6 +81,7 @@ func New(resolvers Resolvers, slots Slots) *History {
 		resolvers: resolvers, slots: slots, fetchPermits: semaphore.NewWeighted(maxFetchCount), scanPermits: semaphore.NewWeighted(1),
 		oldFetchPermits: semaphore.NewWeighted(maxFetchCount), oldWinnerPermits: semaphore.NewWeighted(maxFetchCount),
 		recentHeads: make([]change.Head, 1), searches: searchTable{running: map[change.Hash]*winnerSearch{}},
+		maxScanLength: maxScanLength,
 	}
 	h.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount) // fails only for a size below 1
 	h.searchCaches.Store(newSearchCaches())

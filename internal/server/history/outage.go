@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,7 +29,7 @@ func lookUpOrScan[T any](ctx context.Context, delay time.Duration, lookUp, scan 
 	// lookUp waits for as long as its group is down, so a scan that the resolvers have failed is repeated.
 	repeatScan := func() result {
 		for wait, delays := time.Until(scanTime), retry.NewNetworkBackoff(); retry.Sleep(ctx, wait); wait = delays.NextBackOff() {
-			if value, err := scan(ctx); err == nil || hasLookupFailed.Load() {
+			if value, err := scan(ctx); err == nil || errors.Is(err, errScanLimit) || hasLookupFailed.Load() {
 				return result{value, err}
 			}
 		}
@@ -43,7 +44,9 @@ func lookUpOrScan[T any](ctx context.Context, delay time.Duration, lookUp, scan 
 	if first.err != nil && ctx.Err() == nil {
 		hasLookupFailed.Store(true)
 		startScan()
-		first = <-results
+		if second := <-results; !errors.Is(second.err, errScanLimit) {
+			first = second
+		}
 	}
 	return first.value, first.err
 }

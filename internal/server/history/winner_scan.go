@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -11,6 +12,11 @@ import (
 
 // scanStepLength positions are scanned in one turn. Scans take turns on one processor, so a short one never waits for a long one.
 const scanStepLength = 4096
+
+// maxScanLength positions before a change are scanned at most. Their summaries fit in the cache. Only the slots find an earlier winner.
+const maxScanLength = 256 * scanStepLength
+
+var errScanLimit = errors.New("a winner may precede the scanned positions")
 
 // winnerScan finds the winners of a query without the slots, by reading the history backwards.
 type winnerScan struct {
@@ -46,6 +52,9 @@ func (h *History) scanForWinners(ctx context.Context, query *winnerQuery) (winne
 		}
 	}
 	for through := query.position; through > 0 && len(scan.pendingPaths)+len(scan.pendingDirectories) > 0; {
+		if query.position-through >= h.maxScanLength {
+			return nil, errScanLimit
+		}
 		var err error
 		if through, err = h.scanRange(ctx, &scan, through); err != nil {
 			return nil, err

@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
 )
@@ -147,6 +148,27 @@ func TestScansDoNotGrowWithTheHistory(t *testing.T) {
 			f.checkChange(f.getEnd())
 			require.Less(t, f.source.BlockCount.Load(), int64(scanStepLength+20), "round %d", round)
 		}
+	})
+}
+
+// recoveringSlots finds winners after an outage of a minute.
+type recoveringSlots struct{ *resolvertest.History }
+
+func (s recoveringSlots) FindWinners(ctx context.Context, position uint64, queries []protocol.WinnerQuery) ([]protocol.Winner, error) {
+	transport.ReportOutage(ctx)
+	retry.Sleep(ctx, time.Minute)
+	return s.History.FindWinners(ctx, position, queries)
+}
+
+func TestScanStopsAtItsLimitAndTheSlotsThenAnswer(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		f, edits := newDeletionFixture(t, 1)
+		f.history = New(f.source, recoveringSlots{f.source})
+		f.history.maxScanLength = scanStepLength
+		f.addAssertions(4 * scanStepLength)
+		f.source.AddBlock(2, edits[0], change.Operation{Kind: change.Put, Path: "absent", BaseVersion: 1})
+		f.checkChange(f.getEnd())
+		require.Less(t, f.source.BlockCount.Load(), int64(2*scanStepLength))
 	})
 }
 

@@ -1,6 +1,8 @@
 package slotstore
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"iter"
 
@@ -11,6 +13,9 @@ import (
 )
 
 // This file has a query's reads of the catalog. They set q.err, and then return no tables.
+
+// tableKinds are those of the layers and snapshots, which share their subtrees.
+var tableKinds = checkpoint.NewKindSet(checkpoint.RowLayer, checkpoint.RowSnapshot, checkpoint.ContentLayer, checkpoint.ContentSnapshot)
 
 // stateKey names the result of loadArchivedState.
 type stateKey struct {
@@ -90,28 +95,31 @@ func (q *query) loadArchivedState(id cluster.Slot, kind tableKind, position uint
 
 // prefetchCatalog reads the pages around position in the subtrees of sets concurrently, because a scan would wait for each in turn.
 func (q *query) prefetchCatalog(sets []*tableSet, position uint64) {
-	var scanned, sampled cluster.SlotSet
+	var scanned cluster.SlotSet
 	for _, set := range sets {
 		if set.base > 0 {
 			scanned = scanned.Union(*q.selectScannedSlots(set))
 		}
 	}
-	for _, subtree := range q.archive.catalog.Root.Children {
-		if slots := subtree.Slots.Intersect(scanned); !slots.IsEmpty() {
-			sampled.Add(slots.GetFirst())
+	err := q.archive.readSubtrees(q.ctx, scanned, func(ctx context.Context, subtree checkpoint.PageReference) error {
+		read := q.store.newQuery(ctx)
+		defer read.close()
+		read.loadArchivedState(subtree.Slots.Intersect(scanned).GetFirst(), rowSnapshot, position)
+		return read.err
+	})
+	q.err = cmp.Or(q.err, err)
+}
+
+// readSubtrees calls read concurrently for each subtree that has any of slots.
+func (v *archiveView) readSubtrees(
+	ctx context.Context, slots cluster.SlotSet, read func(context.Context, checkpoint.PageReference) error,
+) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxPrefetchCount)
+	for _, subtree := range v.catalog.Root.Children {
+		if !subtree.Slots.Intersect(slots).IsEmpty() {
+			reads.Go(func() error { return read(ctx, subtree) })
 		}
 	}
-	reads, ctx := errgroup.WithContext(q.ctx)
-	reads.SetLimit(maxPrefetchCount)
-	for id := range sampled.All() {
-		reads.Go(func() error {
-			read := q.store.newQuery(ctx)
-			defer read.close()
-			read.loadArchivedState(id, rowSnapshot, position)
-			return read.err
-		})
-	}
-	if err := reads.Wait(); q.err == nil {
-		q.err = err
-	}
+	return reads.Wait()
 }

@@ -42,7 +42,7 @@ func (l *testLeader) commitCheckpoint(ctx context.Context, store *Store, positio
 	}
 	next := checkpoint.Checkpoint{Number: l.committed.Number + 1, Head: makeHead(position), CollectedGeneration: l.retention.Generation}
 	next.RetentionGeneration = l.retention.Generation
-	archived.MaxPageLength = l.maxPageLength
+	writer := archive.Store{Bucket: archived.Bucket, MaxPageLength: l.maxPageLength} // it leaves no page in the node's cache
 	var edit checkpoint.Edit
 	for _, slots := range groups {
 		job := &protocol.ArchiveJob{Previous: l.committed.Checkpoint, Head: next.Head, Retention: l.retention}
@@ -56,7 +56,7 @@ func (l *testLeader) commitCheckpoint(ctx context.Context, store *Store, positio
 			next.CollectedGeneration = l.committed.CollectedGeneration
 		}
 	}
-	if next.Manifest, err = archived.WriteManifest(ctx, next.Number, l.committed, &edit); err != nil {
+	if next.Manifest, err = writer.WriteManifest(ctx, next.Number, l.committed, &edit); err != nil {
 		return err
 	}
 	catalog, err := archived.ReadCatalog(ctx, next, l.committed)

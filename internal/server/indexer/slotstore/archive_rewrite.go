@@ -58,6 +58,10 @@ func (j *archiveJob) advanceRewrite() error {
 		slices.Contains(j.Catalog.Root.Entries, s.rewrite.reservation)
 	if !isReserved {
 		s.stopRewrite()
+		// The rewrite outlives the pages that the next checkpoints replace.
+		if err := j.view.readSubtrees(j.ctx, j.Slots, j.view.store.CacheNewestPages); err != nil {
+			return err
+		}
 		s.rewrite = j.startRewrite()
 	}
 	current := s.rewrite

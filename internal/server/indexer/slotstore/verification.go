@@ -107,5 +107,18 @@ func (s *Store) checkPartitionFiles(ctx context.Context, id cluster.Slot) cluste
 			q.reportError(table, err)
 		}
 	}
+	set.closeIdleTables()
 	return set.slots
+}
+
+// maxIdleCheckCount checks take a minute.
+const maxIdleCheckCount = uint32(time.Minute / disk.FileCheckInterval)
+
+// closeIdleTables releases the filters of the unused tables before the last snapshot of rows, which would grow with the history.
+func (t *tableSet) closeIdleTables() {
+	for _, table := range t.tables {
+		if len(t.snapshots) > 0 && table.Through < t.snapshots[0].Through && table.idleCheckCount.Add(1) == maxIdleCheckCount {
+			table.closeFile()
+		}
+	}
 }

@@ -2,6 +2,7 @@ package slotstore
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -54,6 +55,27 @@ func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
 		require.ErrorIs(t, readFile(), apierror.Unavailable)
 		require.Equal(t, cluster.NewSlotSet(cluster.GetPathSlot(filePath)), h.store.GetDamagedSlots())
 	}
+}
+
+func TestIdleTablesOfOldPositionsReleaseTheirFilters(t *testing.T) {
+	h := newHarness(t, generateModel(1, 3000))
+	h.close()
+	h.limits.openTableCount = 10_000
+	h.open()
+	h.writeHistory(100)
+	h.checkManyQueries()
+	countOpenTables := func() int {
+		return len(slices.DeleteFunc(h.listTables(), func(table *table) bool { return table.reader.Load() == nil }))
+	}
+	openCount := countOpenTables()
+	for range maxIdleCheckCount {
+		require.Equal(t, openCount, countOpenTables())
+		for _, p := range h.store.listPartitions() {
+			h.store.checkPartitionFiles(t.Context(), h.getPartitionSlots(p).GetFirst())
+		}
+	}
+	require.Less(t, countOpenTables(), openCount/2)
+	h.checkManyQueries()
 }
 
 func TestRebuildReusesNoTableName(t *testing.T) {
