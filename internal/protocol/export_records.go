@@ -30,3 +30,22 @@ func ParseExportRecords(tags []Tag) (records []ExportRecord) {
 	}
 	return records
 }
+
+var settlementTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-settled-(0|[1-9]\d{0,18})$`)
+
+// FormatSettlementTagName returns the name of the record which says that the import of commit has settled the exports through position.
+func FormatSettlementTagName(commit string, position uint64) string {
+	return fmt.Sprintf("git-%s-settled-%d", commit, position)
+}
+
+// ParseSettlementRecords maps each commit that has a settlement record among tags to its greatest position.
+func ParseSettlementRecords(tags []Tag) map[string]uint64 {
+	positions := map[string]uint64{}
+	for _, tag := range tags {
+		if match := settlementTagPattern.FindStringSubmatch(tag.Name); match != nil {
+			position, _ := strconv.ParseUint(match[2], 10, 64) // 19 digits fit
+			positions[match[1]] = max(positions[match[1]], position)
+		}
+	}
+	return positions
+}

@@ -92,7 +92,7 @@ func (r ImportRecord) FormatRollbackTagName() string { return r.FormatTagName() 
 func IsImportRecordName(name string) bool {
 	return importTagPattern.MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern.MatchString(name) ||
 		reuseTagPattern.MatchString(name) || pathListTagPattern.MatchString(name) || exportTagPattern.MatchString(name) ||
-		name == SHA256DirectoryTag
+		settlementTagPattern.MatchString(name) || name == SHA256DirectoryTag
 }
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.

@@ -280,3 +280,43 @@ func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
 	require.Len(t, kinds, 2*fileCount+1)
 	require.NotContains(t, kinds[:fileCount+1], client.KindDelete)
 }
+
+func TestChangeThatWasAppliedAgainAndEditedIsAConflict(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct {
+		reverted string
+		later    []string
+		forced   string
+	}{
+		"edited":            {"A-b-c", []string{"A-b-c", "X-b-c"}, "a-b-c"},
+		"extended":          {"axy-b-c", []string{"axy-b-c", "axzy-b-C"}, "a-b-C"},
+		"removed":           {"ax-b-c", []string{"ax-b-c", "a-b-C"}, "a-b-C"},
+		"deletion-replaced": {"a--c", []string{"a--c", "a-X-c"}, "a-b-c"},
+		"in-one-change":     {"axy-b-c", []string{"axz-b-C"}, "a-b-C"},
+	} {
+		f.runSubtest(name, func(f *fixture) {
+			f.saveText("setup", "a-b-c")
+			position := f.saveText("reverted", test.reverted)
+			f.Run("revert", position)
+			for _, letters := range test.later {
+				f.saveText("other", letters)
+			}
+			reasons, _ := f.requireRefusal("revert", position)
+			require.Contains(f.T, reasons, "a")
+			f.Run("revert", position, "--force")
+			f.requireText(test.forced)
+		})
+	}
+}
+
+func TestRevertOfTheChangeThatAppliedItAgainCounts(t *testing.T) {
+	f := startFixture(t)
+	f.saveText("setup", "a-b")
+	position := f.saveText("reverted", "A-b")
+	f.Run("revert", position)
+	reapplication := f.saveText("other", "A-b")
+	f.saveText("other", "A-B")
+	f.Run("revert", reapplication)
+	require.Len(t, f.runWithReport(0, "revert", position).Skipped, 1)
+	f.requireText("a-B")
+}

@@ -59,8 +59,6 @@ type Result struct {
 	ConflictCount int
 	// CommonDeletionCount is the number of regions in which both sides removed or replaced lines in the same way.
 	CommonDeletionCount int
-	// CommonEditCount also includes the regions in which both sides only inserted the same lines.
-	CommonEditCount int
 }
 
 // MergeTexts combines the edits from base to ours and from base to theirs. As in git,
@@ -68,11 +66,6 @@ type Result struct {
 func MergeTexts(base, ours, theirs []byte, oursLabel, theirsLabel string) (merged []byte, conflictCount int) {
 	result := mergeTexts(base, ours, theirs, mergeOutput{oursLabel: oursLabel, theirsLabel: theirsLabel})
 	return result.Content, result.ConflictCount
-}
-
-// MergeUnion is MergeTexts, but keeps the lines of both sides of a conflict without markers, like git's union driver.
-func MergeUnion(base, ours, theirs []byte) []byte {
-	return MergeAndResolve(base, ours, theirs, keepBoth).Content
 }
 
 // MergeAndResolve is MergeTexts, but settles each conflict by resolution. It still counts them.
@@ -150,7 +143,6 @@ func (o *mergeOutput) writeRegion(base, ours, theirs []string) {
 		o.writeLines(ours)
 	case slices.Equal(ours, theirs):
 		o.writeLines(ours)
-		o.CommonEditCount++
 		if len(base) > 0 {
 			o.CommonDeletionCount++
 		}

@@ -39,8 +39,12 @@ type Fixture struct {
 	Store *client.Client
 }
 
+// StartCluster starts a small cluster without an archive.
 func StartCluster(t *testing.T) *Fixture {
-	cluster := testcluster.Start(t, "--sequencers", "1", "--indexers", "1")
+	return NewFixture(t, testcluster.StartWithoutArchive(t, "--sequencers", "1", "--indexers", "1"))
+}
+
+func NewFixture(t *testing.T, cluster *testcluster.Cluster) *Fixture {
 	return &Fixture{cluster, t, cluster.Dial()}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
 
 // editor names one change.
@@ -55,7 +56,7 @@ func (p *Plan) findLastEditors(ctx context.Context, path string, files map[strin
 		if p.selection.scope.containsChange(published.Agent, published.Position) {
 			continue
 		}
-		for _, operation := range listEdits(published) {
+		for _, operation := range pathedit.ListEdits(published) {
 			file := files[operation.Path]
 			isCurrent := file != nil && published.Position > p.selection.scope.last &&
 				(file.current.Version == published.Position || file.current.isAbsent() && operation.Kind == client.KindDelete)

@@ -43,7 +43,7 @@ func (p *Plan) buildConflictingEdit(ctx context.Context, file *File) (*checkout.
 	}
 	var sides [][]byte
 	for side, err := range loadContents(ctx, p.store, []version{kept, file.result}) {
-		if isUndecodable(err) || linediff.IsBinary(side.content) {
+		if isUnreadable(err) || linediff.IsBinary(side.content) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

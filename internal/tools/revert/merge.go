@@ -28,7 +28,7 @@ const (
 	ReasonEdited Reason = "edited"
 	// ReasonUnmergeable is a later edit of a file that is not merged by lines.
 	ReasonUnmergeable Reason = "unmergeable"
-	// ReasonReapplied means that a later change undid an earlier revert in this file, but not in all of that revert's files.
+	// ReasonReapplied means that a later change undid only a part of an earlier revert: of one hunk, or of its files.
 	ReasonReapplied Reason = "reapplied"
 	// ReasonCollision means that a path would be both a file and a directory.
 	ReasonCollision Reason = "collision"
@@ -95,7 +95,7 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	}
 	var inputs []version // ours, and then the base and the target of a step
 	for loaded, err := range loadContents(ctx, m.store, versions) {
-		if isUndecodable(err) {
+		if isUnreadable(err) {
 			return m.resolveFile(current, steps[len(steps)-1].target), ReasonUnmergeable, nil
 		} else if err != nil {
 			return version{}, "", err
@@ -110,10 +110,10 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	return inputs[0], reason, nil
 }
 
-func isUndecodable(err error) bool { return apierror.IsUnreadable(err) }
+func isUnreadable(err error) bool { return apierror.IsUnreadable(err) }
 
 // loadContents yields versions with their contents, in order, and reads ahead within a bounded amount of memory.
-// It continues after an error for which isUndecodable is true.
+// It continues after an error for which isUnreadable is true.
 func loadContents(ctx context.Context, store *client.Client, versions []version) iter.Seq2[version, error] {
 	entries := make([]client.Entry, len(versions))
 	for index := range versions {

@@ -242,7 +242,7 @@ func (p *Plan) checkContents(ctx context.Context, files []*File) error {
 	}
 	puts := slices.DeleteFunc(slices.Clone(files), func(file *File) bool { return !file.IsPending() || file.IsDeletion() })
 	for result, err := range loadResults(ctx, p.store, puts) {
-		if err != nil && !isUndecodable(err) {
+		if err != nil && !isUnreadable(err) {
 			return err
 		}
 		if err != nil || result.Size > change.MaxFileBytes || gitrules.ValidateFile(result.Path, result.Mode, result.content) != nil {

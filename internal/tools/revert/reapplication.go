@@ -1,11 +1,12 @@
 package revert
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
-	"github.com/civet-labs/cutlog/internal/model/linediff"
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/filemerge"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
 
 // dropReappliedRecords removes the records that later changes have undone, and returns the files that had one.
@@ -19,13 +20,10 @@ func (p *Plan) dropReappliedRecords(ctx context.Context) ([]*File, error) {
 	for _, file := range reverted {
 		recordCounts[file] = len(file.records)
 	}
-	err := runInParallel(ctx, reverted, func(ctx context.Context, file *File) (err error) {
-		file.records, err = p.listEffectiveRecords(ctx, file)
-		return err
-	})
+	err := runInParallel(ctx, reverted, p.dropFileRecords)
 	reapplied := slices.DeleteFunc(reverted, func(file *File) bool { return len(file.records) == recordCounts[file] })
 	for _, file := range reapplied {
-		file.isPartlyReapplied = len(reapplied) < len(recordCounts)
+		file.isPartlyReapplied = file.isPartlyReapplied || len(reapplied) < len(recordCounts)
 	}
 	return reapplied, err
 }
@@ -44,70 +42,85 @@ func (p *Plan) loadRecordVersions(ctx context.Context, files []*File) error {
 	return p.statVersions(ctx, versionsByPosition)
 }
 
-// listEffectiveRecords returns the records of file, without the reverts of selected edits that have been undone.
-func (p *Plan) listEffectiveRecords(ctx context.Context, file *File) (effective []record, _ error) {
-	for index, earlier := range file.records {
-		isInScope := func(selected edit) bool {
+// dropFileRecords removes those reverts of selected edits from file.records of which a later change has undone a hunk.
+func (p *Plan) dropFileRecords(ctx context.Context, file *File) error {
+	var remaining []record
+	for _, earlier := range file.records {
+		repetition := filemerge.NotRepeated
+		if slices.ContainsFunc(p.selection.edits[file.Path], func(selected edit) bool {
 			return earlier.undone.containsChange(p.selection.scope.agent, selected.position)
-		}
-		isUndone := false
-		if slices.ContainsFunc(p.selection.edits[file.Path], isInScope) {
+		}) {
 			var err error
-			if isUndone, err = p.isRecordUndone(ctx, file, earlier, file.records[:index+1]); err != nil {
-				return nil, err
+			if repetition, err = p.findReapplication(ctx, file, earlier); err != nil {
+				return err
 			}
 		}
-		if !isUndone {
-			effective = append(effective, earlier)
+		if repetition == filemerge.NotRepeated {
+			remaining = append(remaining, earlier)
 		}
+		file.isPartlyReapplied = file.isPartlyReapplied || repetition == filemerge.PartlyRepeated
 	}
-	return effective, nil
+	file.records = remaining
+	return nil
 }
 
-// isRecordUndone reports whether a change that is neither a revert nor selected has undone an edit of earlier.
-// records are earlier and the newer ones, newest first.
-func (p *Plan) isRecordUndone(ctx context.Context, file *File, earlier record, records []record) (bool, error) {
-	intervalEnd := file.current
-	for _, intervalStart := range records {
-		if !intervalEnd.equals(&intervalStart.after) {
-			wasUndone, startErr := p.hasInverseEdit(ctx, earlier, intervalStart.after)
-			isUndone, endErr := p.hasInverseEdit(ctx, earlier, intervalEnd)
-			if err := cmp.Or(startErr, endErr); err != nil {
-				return false, err
-			}
-			if isUndone && !wasUndone {
-				// The steps take back what a selected change has undone.
-				result, _, err := p.merger.applySteps(ctx, file.current, file.steps)
-				if err != nil {
-					return false, err
-				}
-				return p.hasInverseEdit(ctx, earlier, result)
-			}
-		}
-		intervalEnd = intervalStart.before
+// findReapplication returns the most that one change has applied again of an edit that earlier undid, whatever became of it later.
+func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record) (found filemerge.Repetition, _ error) {
+	versions, isCounted, err := p.listLaterVersions(ctx, file, earlier)
+	if err != nil || len(isCounted) == 0 {
+		return found, err
 	}
-	return false, nil
-}
-
-// hasInverseEdit reports whether the edits from earlier.after to later include one of those from earlier.after to earlier.before.
-func (p *Plan) hasInverseEdit(ctx context.Context, earlier record, later version) (bool, error) {
-	before, after := earlier.before, earlier.after
-	switch {
-	case later.equals(&after):
-		return false, nil
-	case later.Mode == before.Mode && (later.Mode != after.Mode || later.SHA256 == before.SHA256):
-		return true, nil
-	case !later.isRegular() || !before.isRegular() || !after.isRegular():
-		return false, nil
-	}
-	var contents [][]byte
-	for loaded, err := range loadContents(ctx, p.store, []version{after, later, before}) {
-		if isUndecodable(err) {
-			return false, nil
+	var inputs []filemerge.File // earlier.after and earlier.before
+	var previous []filemerge.Repetition
+	for loaded, err := range loadContents(ctx, p.store, slices.Concat([]version{earlier.after, earlier.before, earlier.after}, versions)) {
+		if isUnreadable(err) {
+			loaded.content = append([]byte{0}, loaded.SHA256[:]...) // compared as a binary file
 		} else if err != nil {
-			return false, err
+			return found, err
 		}
-		contents = append(contents, loaded.content)
+		if len(inputs) < 2 {
+			inputs = append(inputs, loaded.getFile())
+			continue
+		}
+		repetitions := filemerge.FindRepeatedEdits(inputs[0], inputs[1], loaded.getFile())
+		if previous != nil {
+			for index, repetition := range repetitions {
+				if isCounted[0] && repetition > previous[index] {
+					found = max(found, repetition)
+				}
+			}
+			isCounted = isCounted[1:]
+		}
+		previous = repetitions
 	}
-	return linediff.MergeAndResolve(contents[0], contents[1], contents[2], linediff.KeepOurs).CommonEditCount > 0, nil
+	return found, nil
+}
+
+// listLaterVersions returns the versions of file after earlier, through the last one that counts.
+// A version counts unless its change is selected, is a revert, or has been reverted.
+func (p *Plan) listLaterVersions(ctx context.Context, file *File, earlier record) (versions []version, isCounted []bool, _ error) {
+	if file.current.Version == earlier.position || earlier.position == p.tree.Position() {
+		return nil, nil, nil
+	}
+	effective, mode, count := listEffectiveRecords(file.records), earlier.after.Mode, 0
+	for published, err := range p.store.ListHistory(ctx, client.HistoryFilter{From: earlier.position + 1, To: p.tree.Position(), Path: file.Path}) {
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, operation := range pathedit.ListEdits(published) {
+			if operation.Path != file.Path {
+				continue
+			}
+			entry := pathedit.GetResult(published, operation)
+			mode = resolveMode(entry, mode)
+			entry.Mode = mode
+			counts := !p.selection.scope.containsChange(published.Agent, published.Position) &&
+				!slices.ContainsFunc(file.records, func(other record) bool { return other.position == published.Position }) &&
+				findUndoingRecord(effective, published.Agent, published.Position) < 0
+			if versions, isCounted = append(versions, version{Entry: entry}), append(isCounted, counts); counts {
+				count = len(versions)
+			}
+		}
+	}
+	return versions[:count], isCounted[:count], nil
 }

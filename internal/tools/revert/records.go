@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
 
 // trailerFormat is the last line of the message of each change that a revert saves. It records that the
@@ -54,7 +55,7 @@ func (s *Selection) loadRecords(ctx context.Context, store *client.Client, saver
 		if !isRecord || s.scope.containsChange(saver, published.Position) && !s.scope.containsChange(undone.agent, undone.first) {
 			continue
 		}
-		for _, operation := range listEdits(published) {
+		for _, operation := range pathedit.ListEdits(published) {
 			if s.edits[operation.Path] != nil {
 				records[operation.Path] = append(records[operation.Path], record{agent: saver, position: published.Position, undone: undone})
 			}
@@ -64,26 +65,35 @@ func (s *Selection) loadRecords(ctx context.Context, store *client.Client, saver
 }
 
 // findUndoneEdits returns the positions of the edits of one file that need no revert, and the newest
-// record that undid one of them. records are newest first. One that a later record undid has no effect.
+// record that undid one of them. records are newest first.
 func (s *Selection) findUndoneEdits(path string, records []record) (isUndone map[uint64]bool, recordPosition uint64) {
 	if len(records) == 0 {
 		return nil, 0
 	}
 	isUndone = map[uint64]bool{}
-	var effective []record
-	findRecord := func(agent string, position uint64) int {
-		return slices.IndexFunc(effective, func(later record) bool { return later.undone.containsChange(agent, position) })
-	}
+	effective := listEffectiveRecords(records)
 	for _, candidate := range records {
 		isUndone[candidate.position] = true // it is selected if an agent reverts its own changes
-		if findRecord(candidate.agent, candidate.position) < 0 {
-			effective = append(effective, candidate)
-		}
 	}
 	for _, selected := range s.edits[path] {
-		if index := findRecord(s.scope.agent, selected.position); index >= 0 {
+		if index := findUndoingRecord(effective, s.scope.agent, selected.position); index >= 0 {
 			isUndone[selected.position], recordPosition = true, max(recordPosition, effective[index].position)
 		}
 	}
 	return isUndone, recordPosition
+}
+
+// listEffectiveRecords leaves out those of records, which are newest first, that a later one undid.
+func listEffectiveRecords(records []record) (effective []record) {
+	for _, candidate := range records {
+		if findUndoingRecord(effective, candidate.agent, candidate.position) < 0 {
+			effective = append(effective, candidate)
+		}
+	}
+	return effective
+}
+
+// findUndoingRecord returns the index of the first of records that undid the change of agent at position, or -1.
+func findUndoingRecord(records []record, agent string, position uint64) int {
+	return slices.IndexFunc(records, func(later record) bool { return later.undone.containsChange(agent, position) })
 }

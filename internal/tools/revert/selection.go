@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
 
 // Selection is a range of one agent's changes, as the edits of each file.
@@ -61,21 +62,10 @@ func SelectAgent(ctx context.Context, store *client.Client, agent string, since 
 	return selection, nil
 }
 
-// listEdits returns the operations by which published wrote or removed a file.
-func listEdits(published *client.PublishedChange) []client.PublishedOperation {
-	return slices.DeleteFunc(slices.Clone(published.Operations), func(operation client.PublishedOperation) bool {
-		deletesNothing := operation.Kind == client.KindDelete && operation.BaseVersion == 0 && operation.BaseSequence == 0
-		return published.Status != client.StatusApplied || operation.Kind == client.KindAssert || deletesNothing
-	})
-}
-
 func (s *Selection) addChange(published *client.PublishedChange) {
-	for _, operation := range listEdits(published) {
+	for _, operation := range pathedit.ListEdits(published) {
 		path := operation.Path
-		next := edit{position: published.Position, result: client.Entry{Path: path}, sequence: published.Sequence}
-		if operation.Kind == client.KindPut {
-			next.result = client.Entry{Path: path, Version: next.position, Mode: operation.Mode, Size: operation.Size, SHA256: operation.SHA256}
-		}
+		next := edit{position: published.Position, result: pathedit.GetResult(published, operation), sequence: published.Sequence}
 		if edits := s.edits[path]; len(edits) > 0 && operation.BaseSequence != 0 {
 			next.followsPrevious = operation.BaseSequence == edits[len(edits)-1].sequence
 		} else if len(edits) > 0 {

@@ -227,7 +227,7 @@ func (c *commitImport) recordCommit(ctx context.Context) error {
 	if err := c.recordDirectories(ctx, c.listUnfinishedDirectories()); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.recordRoots(ctx), c.recordNonstandardModes(ctx)); err != nil {
+	if err := cmp.Or(c.recordRoots(ctx), c.recordNonstandardModes(ctx), c.recordSettlement(ctx)); err != nil {
 		return err
 	}
 	record := protocol.ImportRecord{Commit: c.result.Commit, Position: c.result.Position, State: protocol.ImportMixed}
@@ -259,4 +259,17 @@ func (c *commitImport) recordRoots(ctx context.Context) error {
 		err = cmp.Or(err, c.sequencers.PutImportTag(ctx, protocol.FormatRootTagName(c.commit.ID, root), 0))
 	}
 	return err
+}
+
+// recordSettlement lets later imports ignore the exports that this one has settled, once those expire.
+// Even for position 0, the record says that every later export has a record.
+func (c *commitImport) recordSettlement(ctx context.Context) error {
+	position, isNew := uint64(0), true
+	if c.bases != nil {
+		position, isNew = c.bases.GetSettlement()
+	}
+	if !isNew {
+		return nil
+	}
+	return c.sequencers.PutImportTag(ctx, protocol.FormatSettlementTagName(c.commit.ID, position), 0)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
 
 // editHistory finds who gave a path the state that it has at the head. It is safe for concurrent use.
@@ -123,18 +124,10 @@ func (h *editHistory) listEdits(ctx context.Context, path string, start, end uin
 				yield(pathEdit{}, err)
 				return
 			}
-			index := slices.IndexFunc(published.Operations, func(operation client.PublishedOperation) bool {
-				return operation.Path == path && (operation.Kind == client.KindPut || lineage.IsDeletion(operation))
-			})
-			if published.Status != client.StatusApplied || index < 0 {
-				continue
-			}
-			entry := client.Entry{Path: path}
-			if operation := published.Operations[index]; operation.Kind == client.KindPut {
-				entry.Version, entry.Mode, entry.SHA256 = published.Position, operation.Mode, operation.SHA256
-			}
-			if !yield(pathEdit{published, entry}, nil) {
-				return
+			for _, operation := range pathedit.ListEdits(published) {
+				if operation.Path == path && !yield(pathEdit{published, pathedit.GetResult(published, operation)}, nil) {
+					return
+				}
 			}
 		}
 	}
@@ -162,8 +155,8 @@ func (h *editHistory) findLastEdit(ctx context.Context, current client.Entry) (u
 }
 
 func (h *editHistory) addDeletions(published *client.PublishedChange) {
-	for _, operation := range published.Operations {
-		if published.Status == client.StatusApplied && lineage.IsDeletion(operation) {
+	for _, operation := range pathedit.ListEdits(published) {
+		if operation.Kind == client.KindDelete {
 			h.knownDeletions.Store(operation.Path, published.Position)
 		}
 	}

@@ -52,11 +52,6 @@ func IsSameFile(left, right client.Entry) bool {
 	return left.Mode == right.Mode && left.SHA256 == right.SHA256
 }
 
-// IsDeletion reports whether operation deletes a file that existed.
-func IsDeletion(operation client.PublishedOperation) bool {
-	return operation.Kind == client.KindDelete && (operation.BaseVersion != 0 || operation.BaseSequence != 0)
-}
-
 // HashEntry returns the term of entry in the tree digest, which is zero for nil or an absent file.
 func HashEntry(entry *client.Entry) client.Hash {
 	if entry == nil || entry.Version == 0 {

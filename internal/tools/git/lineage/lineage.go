@@ -94,12 +94,14 @@ type Lineage struct {
 	RootCommits map[string][]string
 	// PathLists is the result of protocol.ParsePathListRecords.
 	PathLists map[string][]protocol.PathListRecord
+	// Settlements is the result of protocol.ParseSettlementRecords.
+	Settlements map[string]uint64
 }
 
 // Parse returns the imports that tags record up to position.
 func Parse(tags []client.Tag, position uint64) Lineage {
 	parsed := Lineage{LegacyEnd: UnboundedPosition, RootCommits: protocol.ParseRootRecords(tags)}
-	parsed.PathLists = protocol.ParsePathListRecords(tags)
+	parsed.PathLists, parsed.Settlements = protocol.ParsePathListRecords(tags), protocol.ParseSettlementRecords(tags)
 	tagNames := map[string]bool{}
 	for _, tag := range tags {
 		tagNames[tag.Name] = true
@@ -195,4 +197,15 @@ func (l Lineage) ListImportsSinceReplace() []protocol.ImportRecord {
 		}
 	}
 	return l.Imports
+}
+
+// FindSettledPosition returns the greatest position that the import of one of commits has settled. isRecorded is false
+// if only earlier releases made those imports.
+func (l Lineage) FindSettledPosition(commits []string) (position uint64, isRecorded bool) {
+	for _, record := range l.Imports {
+		if settled, exists := l.Settlements[record.Commit]; exists && slices.Contains(commits, record.Commit) {
+			position, isRecorded = max(position, settled), true
+		}
+	}
+	return position, isRecorded
 }

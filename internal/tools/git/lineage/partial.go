@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/pathset"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
 
 // ExportedTree is the tree at a position without the changes of unfinished imports.
@@ -109,11 +110,8 @@ func (t *ExportedTree) undoChange(ctx context.Context, store *client.Client, pub
 // keepChange applies the change of an agent or of a complete import, and records in otherFiles whether its paths exist.
 func (t *ExportedTree) keepChange(published *client.PublishedChange, isImport bool, otherFiles map[string]bool) {
 	t.hasOtherChanges = true
-	for _, operation := range published.Operations {
+	for _, operation := range pathedit.ListEdits(published) {
 		isPut := operation.Kind == client.KindPut
-		if !isPut && !IsDeletion(operation) {
-			continue
-		}
 		if initial, isRestored := t.Restored[operation.Path]; isImport || !isPut {
 			delete(t.Edited, operation.Path)
 		} else if _, isEdited := t.Edited[operation.Path]; isRestored && !isEdited {

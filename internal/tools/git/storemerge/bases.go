@@ -39,12 +39,16 @@ type Bases struct {
 	lineage  lineage.Lineage
 	// ancestors are the imports and the merged exports in the source's history, oldest first.
 	ancestors []ancestor
-	// exports are the positions whose trees may have reached upstream without their commits, oldest first.
-	exports []uint64
-	// committedExports are those of exports that have a commit, unlike the imports of other sources.
-	committedExports []uint64
-	// isEnclosed marks those of exports that upstream has merged, but only as a part of a later export.
-	isEnclosed map[uint64]bool
+	// exports are oldest first.
+	exports []export
+	// expiredExports are the unsettled exports whose trees neither the store nor the repository has, oldest first.
+	expiredExports []export
+	// settledPosition and recordsExports are the results of lineage.Lineage.FindSettledPosition.
+	settledPosition uint64
+	recordsExports  bool
+	// takenPosition is that of the newest export that this merge has settled.
+	takenPosition uint64
+	retention     client.Retention
 	// trees caches getTree by the number of ancestors.
 	trees map[int]string
 }
@@ -53,6 +57,10 @@ type Bases struct {
 func (m *Merger) FindBases(ctx context.Context, tags []client.Tag, imports lineage.Lineage, snapshot client.Snapshot) (*Bases, error) {
 	bases := &Bases{merger: m, snapshot: snapshot, lineage: imports, trees: map[int]string{}}
 	records := imports.ListImportsSinceReplace()
+	var err error
+	if bases.retention, err = m.store.GetRetention(ctx); err != nil {
+		return nil, err
+	}
 	var commits []string
 	for _, record := range records {
 		commits = append(commits, record.Commit)
@@ -191,7 +199,7 @@ func (b *Bases) findCommonPosition() uint64 {
 		}
 	}
 	if len(b.exports) > 0 {
-		return b.exports[0]
+		return b.exports[0].position
 	}
 	return b.snapshot.Position()
 }
@@ -229,6 +237,9 @@ func (b *Bases) listHeads(ctx context.Context, position uint64) (heads []string,
 	}
 	return heads, nil
 }
+
+// hasTree reports whether the store has not collected the tree at position.
+func (b *Bases) hasTree(position uint64) bool { return b.retention.CheckTree(position) == nil }
 
 func (b *Bases) countAncestors(position uint64) int {
 	if index := slices.IndexFunc(b.ancestors, func(listed ancestor) bool { return listed.position > position }); index >= 0 {
@@ -300,7 +311,7 @@ func (b *Bases) ComputeSourceDigest(ctx context.Context) (digest client.Hash, is
 		if listed.record.Commit == "" {
 			continue
 		}
-		if lineage.IsExactImport(listed.record) {
+		if lineage.IsExactImport(listed.record) && b.hasTree(listed.position) {
 			var head client.Head
 			head, err = m.store.NewSnapshot(listed.position).GetHead(ctx)
 			digest, isKnown = head.TreeDigest, true

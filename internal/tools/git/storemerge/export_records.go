@@ -15,25 +15,38 @@ import (
 // those that only trailers name. Each costs a read of the changed paths, and possibly a merge for each import since.
 const maxOlderExports = 32
 
-// loadExports adds the merged exports to b.ancestors, and the others to b.exports.
+// export is a tree of the store that may have reached upstream without its commit.
+type export struct {
+	position uint64
+	// commit is empty for the import of another source. tree is that of commit, or empty if the files come from the store.
+	commit, tree string
+	// isEnclosed means that upstream has merged it, but only as a part of a later export. Upstream may have restored
+	// such a change on purpose, so it is never a merge base, and only its own lines are a conflict.
+	isEnclosed bool
+	// isUnverified means that it may be another cluster's, so it is never a merge base.
+	isUnverified bool
+}
+
+// loadExports adds the merged exports to b.ancestors, and the others to b.exports or b.expiredExports.
 func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
-	source := b.merger.source
+	source, imported := b.merger.source, listCommitIDs(b.ancestors)
+	b.settledPosition, b.recordsExports = b.lineage.FindSettledPosition(imported)
 	recorded, recordedErr := lineage.ListRecordedExports(ctx, tags, source.Repository)
-	committed, parents, committedErr := lineage.ListCommittedExports(ctx, source.Repository, []string{source.ID}, listCommitIDs(b.ancestors))
+	committed, parents, committedErr := lineage.ListCommittedExports(ctx, source.Repository, []string{source.ID}, imported)
 	unmerged, _, unmergedErr := lineage.ListCommittedExports(ctx, source.Repository, nil, []string{source.ID}, "--all")
 	isEnclosed, err := b.findEnclosedExports(ctx, committed, parents)
 	if err := cmp.Or(recordedErr, committedErr, unmergedErr, err); err != nil {
 		return err
 	}
 	var merged, enclosed []lineage.Export
-	for _, export := range committed {
+	for _, listed := range committed {
 		switch {
-		case export.IsRewritten:
-			unmerged = append(unmerged, export)
-		case isEnclosed[export.Commit]:
-			enclosed = append(enclosed, export)
+		case listed.IsRewritten:
+			unmerged = append(unmerged, listed)
+		case isEnclosed[listed.Commit]:
+			enclosed = append(enclosed, listed)
 		default:
-			merged = append(merged, export)
+			merged = append(merged, listed)
 		}
 	}
 	var lastImportPosition uint64
@@ -47,45 +60,81 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 	if err := cmp.Or(recordedErr, committedErr, unmergedErr, err); err != nil {
 		return err
 	}
+	return b.addExports(ctx, recorded, slices.Concat(merged, enclosed, unmerged), isEnclosed)
+}
+
+// addExports takes the exports that records name, and those that only trailers or the records of imports do.
+func (b *Bases) addExports(ctx context.Context, recorded, others []lineage.Export, isEnclosed map[string]bool) error {
 	var commits []string
-	for _, export := range recorded {
-		commits = append(commits, export.Commit)
+	isTagged := map[uint64]bool{}
+	for index, listed := range slices.Concat(recorded, others) {
+		commits = append(commits, listed.Commit)
+		isTagged[listed.Position] = isTagged[listed.Position] || index < len(recorded) && listed.HistoryHash == ""
 	}
 	isAncestor, err := b.merger.findAncestors(ctx, commits)
-	for _, export := range recorded {
+	if err != nil {
+		return err
+	}
+	exports := map[uint64]export{}
+	for index, listed := range slices.Concat(recorded, others) {
+		// The history hash of a collected position is unknown, so only a tag shows that its export is this cluster's.
+		isUnverified := listed.HistoryHash != "" && !b.hasTree(listed.Position)
+		isMerged, isPresent := isAncestor[listed.Commit]
+		added, isListed := exports[listed.Position]
 		switch {
-		case isEnclosed[export.Commit]:
-			enclosed = append(enclosed, export)
-		case isAncestor[export.Commit]:
-			merged = append(merged, export)
-		default:
-			unmerged = append(unmerged, export)
+		case isUnverified && isTagged[listed.Position]:
+			continue
+		case isMerged && !listed.IsRewritten && !isEnclosed[listed.Commit] && !isUnverified:
+			b.ancestors = append(b.ancestors, ancestor{commit: listed.Commit, position: listed.Position})
+			continue
+		}
+		added.position, added.isUnverified = listed.Position, isUnverified
+		added.isEnclosed = isEnclosed[listed.Commit] && (added.isEnclosed || !isListed)
+		if isPresent && !listed.IsRewritten && added.tree == "" && (index < len(recorded) || isUnverified) {
+			added.commit, added.tree = listed.Commit, listed.Commit
+		}
+		added.commit = cmp.Or(added.commit, listed.Commit)
+		exports[listed.Position] = added
+	}
+	slices.SortStableFunc(b.ancestors, func(left, right ancestor) int { return cmp.Compare(left.position, right.position) })
+	commits = nil
+	for _, position := range slices.Sorted(maps.Keys(exports)) {
+		if added := exports[position]; added.tree != "" {
+			b.exports, commits = append(b.exports, added), append(commits, added.commit)
+		} else if b.hasTree(position) {
+			b.exports = append(b.exports, added)
+		} else {
+			b.addExpiredExport(added)
 		}
 	}
-	b.addExports(merged, enclosed, unmerged)
+	trees, err := b.merger.GetTrees(ctx, commits...)
+	for index := 0; err == nil && len(trees) > 0; index++ {
+		if b.exports[index].tree != "" {
+			b.exports[index].tree, trees = trees[0], trees[1:]
+		}
+	}
 	return err
 }
 
-func (b *Bases) addExports(merged, enclosed, unmerged []lineage.Export) {
-	for _, export := range merged {
-		b.ancestors = append(b.ancestors, ancestor{commit: export.Commit, position: export.Position})
+// addExpiredExport ignores a settled export, and the import of another source.
+func (b *Bases) addExpiredExport(expired export) {
+	if expired.position > b.settledPosition && expired.commit != "" {
+		b.expiredExports = append(b.expiredExports, expired)
 	}
-	slices.SortStableFunc(b.ancestors, func(left, right ancestor) int { return cmp.Compare(left.position, right.position) })
-	b.isEnclosed = map[uint64]bool{}
-	for _, export := range enclosed {
-		b.isEnclosed[export.Position] = true
-	}
-	for _, export := range unmerged {
-		b.isEnclosed[export.Position] = false
-	}
-	b.exports = slices.Sorted(maps.Keys(b.isEnclosed))
-	hasCommit := map[uint64]bool{}
-	for _, export := range slices.Concat(enclosed, unmerged) {
-		if export.Commit != "" {
-			hasCommit[export.Position] = true
+}
+
+// GetSettlement returns the position through which the merge has settled the exports, and whether the records lack that.
+// An export is settled once upstream has taken it or a later one, or a side was chosen because it had expired.
+func (b *Bases) GetSettlement() (position uint64, isNew bool) {
+	taken := max(b.takenPosition, b.GetMergedPosition())
+	exports := slices.Concat(b.exports, b.expiredExports)
+	for _, listed := range exports {
+		// A position that needed no commit has the changes of an earlier one.
+		if listed.commit != "" && slices.ContainsFunc(exports, func(other export) bool { return other.commit == listed.commit && other.position <= taken }) {
+			position = max(position, listed.position)
 		}
 	}
-	b.committedExports = slices.Sorted(maps.Keys(hasCommit))
+	return position, position > b.settledPosition || !b.recordsExports
 }
 
 // findEnclosedExports returns those of parents that are one of exports, and the parent of no commit of upstream's own.
@@ -124,7 +173,7 @@ func (b *Bases) listOtherImports(tags []client.Tag) (exports []lineage.Export) {
 	return exports
 }
 
-// selectExports returns those of exports that the snapshot descends from: all after minPosition, and maxOlderExports more positions.
+// selectExports returns those of exports that the snapshot may descend from: all after minPosition, and maxOlderExports more positions.
 // The snapshot does not descend from an export whose changes an import with --replace may have removed.
 func (b *Bases) selectExports(ctx context.Context, exports []lineage.Export, minPosition uint64) (selected []lineage.Export, _ error) {
 	replacePosition, _ := b.lineage.FindReplacePosition()
@@ -134,9 +183,9 @@ func (b *Bases) selectExports(ctx context.Context, exports []lineage.Export, min
 		if export.Position <= replacePosition || len(olderPositions) == maxOlderExports {
 			break
 		}
-		if isOwn, err := export.BelongsTo(ctx, b.merger.store, b.snapshot); err != nil {
+		if isOwn, err := export.BelongsTo(ctx, b.merger.store, b.snapshot); err != nil && b.hasTree(export.Position) {
 			return nil, err
-		} else if isOwn {
+		} else if isOwn || !b.hasTree(export.Position) {
 			selected = append(selected, export)
 			if export.Position <= minPosition {
 				olderPositions[export.Position] = true

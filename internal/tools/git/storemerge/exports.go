@@ -3,10 +3,12 @@ package storemerge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
@@ -24,8 +26,7 @@ const maxCandidateCommits = 4
 type exportedTree struct {
 	position uint64
 	tree     string
-	// isEnclosed is Bases.isEnclosed. Upstream may have restored such a change on purpose, so it is never a merge base,
-	// and only its own lines are a conflict.
+	// isEnclosed is export.isEnclosed.
 	isEnclosed bool
 }
 
@@ -95,9 +96,12 @@ func (m *Merger) applyExports(
 	var exports []exportedTree
 	var advancedBases []string
 	initialBase := base
-	for _, position := range bases.exports {
-		tree, err := m.rebaseExport(ctx, bases, position, paths)
-		if err != nil {
+	for _, listed := range bases.exports {
+		tree, err := m.rebaseExport(ctx, bases, listed, paths)
+		if errors.Is(err, client.ErrPositionExpired) {
+			bases.addExpiredExport(listed)
+			continue
+		} else if err != nil {
 			return "", nil, err
 		}
 		// An export that has the initial base undoes an earlier one, which matters only if that one has advanced the base.
@@ -105,12 +109,14 @@ func (m *Merger) applyExports(
 			continue
 		}
 		tree = cmp.Or(tree, initialBase)
-		if !bases.isEnclosed[position] {
+		if previousBase := base; !listed.isEnclosed && !listed.isUnverified {
 			if base, err = m.advanceBase(ctx, base, tree, upstream); err != nil {
 				return "", nil, err
+			} else if base != previousBase {
+				bases.takenPosition = listed.position
 			}
 		}
-		exports, advancedBases = append(exports, exportedTree{position, tree, bases.isEnclosed[position]}), append(advancedBases, base)
+		exports, advancedBases = append(exports, exportedTree{listed.position, tree, listed.isEnclosed}), append(advancedBases, base)
 	}
 	for index, export := range exports {
 		// A later export that upstream has had settles the hunks that it changed.
@@ -125,9 +131,10 @@ func (m *Merger) applyExports(
 	return base, remaining, nil
 }
 
-// rebaseExport returns the tree of position, moved across each later import and merged export. A hunk that one
+// rebaseExport returns the tree of exported, moved across each later import and merged export. A hunk that one
 // of those changed is settled, and takes its version. The result is "" if no change of the export remains.
-func (m *Merger) rebaseExport(ctx context.Context, bases *Bases, position uint64, paths map[string]bool) (string, error) {
+func (m *Merger) rebaseExport(ctx context.Context, bases *Bases, exported export, paths map[string]bool) (string, error) {
+	position := exported.position
 	base, baseErr := bases.getTree(ctx, position)
 	finalBase, finalErr := bases.getTree(ctx, lineage.UnboundedPosition)
 	if err := cmp.Or(baseErr, finalErr); err != nil {
@@ -143,7 +150,7 @@ func (m *Merger) rebaseExport(ctx context.Context, bases *Bases, position uint64
 			return "", err
 		}
 	}
-	tree, err := m.overlayStore(ctx, base, m.store.NewSnapshot(position), paths)
+	tree, err := m.overlayExport(ctx, base, exported, paths)
 	for _, later := range bases.ancestors[bases.countAncestors(position):] {
 		if err != nil || tree == base {
 			break
@@ -298,15 +305,12 @@ func (m *Merger) checkExport(
 
 // dropConflictingChanges removes the conflicts from effects, and returns merged with the files of original at their paths.
 func (m *Merger) dropConflictingChanges(ctx context.Context, original, merged string, effects map[string]mergeEffect) (string, error) {
-	var files []gitrepo.File
-	for sides, err := range m.StreamDifferences(ctx, "", original, merged, "--") {
-		if err != nil {
-			return "", err
-		}
-		if effects[sides[0].Path] == conflictingChange {
-			files = append(files, sides[0])
+	var paths []string
+	for path, effect := range effects {
+		if effect == conflictingChange {
+			paths = append(paths, path)
+			delete(effects, path)
 		}
 	}
-	maps.DeleteFunc(effects, func(_ string, effect mergeEffect) bool { return effect == conflictingChange })
-	return m.EditTree(ctx, merged, files)
+	return m.overlayTree(ctx, merged, original, paths)
 }

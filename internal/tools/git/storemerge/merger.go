@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -111,9 +110,9 @@ func (m *Merger) MergeSource(ctx context.Context, bases *Bases) (*Plan, error) {
 	for path := range upstream.writes {
 		paths[path] = true
 	}
-	selection := pathSelection{
-		Merger: m, paths: paths, snapshot: bases.snapshot, since: bases.findCommonPosition(),
-		exports: bases.exports, committedExports: bases.committedExports,
+	selection := pathSelection{Merger: m, paths: paths, snapshot: bases.snapshot, exports: bases.exports}
+	if position := bases.findCommonPosition(); bases.hasTree(position) {
+		selection.since = position
 	}
 	if err := selection.addRelatedPaths(ctx, base, m.SourceTree); err != nil {
 		return nil, err
@@ -122,7 +121,15 @@ func (m *Merger) MergeSource(ctx context.Context, bases *Bases) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return m.buildPlan(ctx, bases.snapshot, paths, treemerge.Merge{Base: base, Theirs: m.SourceTree}, exports)
+	checkResult := func(storeTree, result string, conflicts map[string]Conflict) (_ string, err error) {
+		for _, exported := range exports {
+			if result, err = m.checkExport(ctx, exported, storeTree, result, conflicts); err != nil {
+				return "", err
+			}
+		}
+		return bases.checkUnknownExports(ctx, storeTree, result, conflicts)
+	}
+	return m.buildPlan(ctx, bases.snapshot, paths, treemerge.Merge{Base: base, Theirs: m.SourceTree}, checkResult)
 }
 
 // MergeAgain merges files, which are a part of previous that could not be saved, into a later snapshot.
@@ -142,9 +149,12 @@ func (m *Merger) MergeAgain(ctx context.Context, previous *Plan, files []gitrepo
 	return m.buildPlan(ctx, snapshot, paths, treemerge.Merge{Base: base, Theirs: previous.Tree}, nil)
 }
 
-// buildPlan completes merge with the store's side.
+// resultCheck adds the conflicts that git does not see. It returns result, with the store's side of them if that wins.
+type resultCheck func(storeTree, result string, conflicts map[string]Conflict) (string, error)
+
+// buildPlan completes merge with the store's side. checkResult may be nil.
 func (m *Merger) buildPlan(
-	ctx context.Context, snapshot client.Snapshot, paths map[string]bool, merge treemerge.Merge, exports []exportedTree,
+	ctx context.Context, snapshot client.Snapshot, paths map[string]bool, merge treemerge.Merge, checkResult resultCheck,
 ) (_ *Plan, err error) {
 	if merge.Ours, err = m.overlayStore(ctx, merge.Base, snapshot, paths); err != nil {
 		return nil, err
@@ -163,8 +173,8 @@ func (m *Merger) buildPlan(
 	}
 	plan := &Plan{Snapshot: snapshot, Tree: result.Tree, Paths: paths}
 	conflicts := describeConflicts(result.Conflicts)
-	for _, export := range exports {
-		if plan.Tree, err = m.checkExport(ctx, export, merge.Ours, plan.Tree, conflicts); err != nil {
+	if checkResult != nil {
+		if plan.Tree, err = checkResult(merge.Ours, plan.Tree, conflicts); err != nil {
 			return nil, err
 		}
 	}
@@ -193,6 +203,7 @@ var conflictReasons = map[string]string{
 	"binary":                         "both sides changed it, and it is binary",
 	"modify/delete":                  "one side changed it, and the other deleted it",
 	"rename/delete":                  "one side renamed it, and the other deleted it",
+	treemerge.RenameCollision:        "one side renamed it to a path that the other created",
 	"rename/rename":                  "the sides renamed it differently",
 	"file/directory":                 "one side has a file here, and the other a directory",
 	"distinct modes":                 "the sides have different types of file here",
@@ -206,9 +217,7 @@ func describeConflicts(conflicts []treemerge.Conflict) map[string]Conflict {
 	described := map[string]Conflict{}
 	for _, conflict := range conflicts {
 		for _, path := range conflict.Paths {
-			// Git moves a file that is in the way to PATH~COMMIT, and names both.
-			isDisplaced := slices.ContainsFunc(conflict.Paths, func(other string) bool { return strings.HasPrefix(path, other+"~") })
-			if _, isDescribed := described[path]; !isDescribed && !isDisplaced {
+			if _, isDescribed := described[path]; !isDescribed {
 				described[path] = Conflict{Path: path, Reason: cmp.Or(conflictReasons[conflict.Kind], conflict.Kind)}
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/pathset"
 )
@@ -23,12 +24,10 @@ type pathSelection struct {
 	// paths begins with those that the source has changed.
 	paths    map[string]bool
 	snapshot client.Snapshot
-	// since is a position after which the store has made all its renames that the merge base lacks.
+	// since is a position after which the store has made all its renames that the merge base lacks. 0 compares the whole trees.
 	since uint64
-	// exports are the positions whose files may become a part of the merge base.
-	exports []uint64
-	// committedExports is Bases.committedExports.
-	committedExports []uint64
+	// exports may become a part of the merge base.
+	exports []export
 }
 
 // addRelatedPaths adds what collides with a new file of theirs, what is in a directory that theirs has removed and,
@@ -38,10 +37,12 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 	if err != nil {
 		return err
 	}
-	absentPaths := map[string]bool{}
+	absentPaths, storedPaths := map[string]bool{}, []string{}
 	for _, entry := range entries {
 		if entry.Version == 0 {
 			absentPaths[entry.Path] = true
+		} else if s.Winner == protocol.SourceWins {
+			storedPaths = append(storedPaths, entry.Path)
 		}
 	}
 	baseFiles, err := s.FindFiles(ctx, base, slices.Collect(maps.Keys(absentPaths)))
@@ -62,16 +63,19 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 			return err
 		}
 	}
-	mayHaveRenames := len(baseFiles) > 0 || lacksDirectory
-	for _, position := range s.exports {
+	// If the source's file replaces one that the store has renamed onto its path, the old path gets its file back.
+	storedBaseFiles, err := s.FindFiles(ctx, base, storedPaths)
+	if err != nil {
+		return err
+	}
+	mayHaveRenames := len(baseFiles) > 0 || lacksDirectory || len(storedBaseFiles) < len(storedPaths)
+	for _, listed := range s.exports {
 		if mayHaveRenames {
 			break
 		}
-		exported, err := s.statPaths(ctx, s.store.NewSnapshot(position), absentPaths)
-		if err != nil {
+		if mayHaveRenames, err = s.hasAnyFile(ctx, listed, absentPaths); err != nil {
 			return err
 		}
-		mayHaveRenames = slices.ContainsFunc(exported, func(entry client.Entry) bool { return entry.Version != 0 })
 	}
 	if mayHaveRenames {
 		return s.addCreationsAndDeletions(ctx, base)
@@ -79,23 +83,47 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 	return nil
 }
 
+func (s pathSelection) hasAnyFile(ctx context.Context, exported export, paths map[string]bool) (bool, error) {
+	if exported.tree != "" {
+		files, err := s.FindFiles(ctx, exported.tree, slices.Collect(maps.Keys(paths)))
+		return len(files) > 0, err
+	}
+	entries, err := s.statPaths(ctx, s.store.NewSnapshot(exported.position), paths)
+	return slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Version != 0 }), err
+}
+
 // addDeletedExportedPaths adds the files that an export added to base, and that agents have deleted since.
 // A squash may have taken one under another name, without ever having its path.
 func (s pathSelection) addDeletedExportedPaths(ctx context.Context, base string) error {
-	isDeleted := map[string]bool{}
-	for index, position := range s.committedExports {
-		nextPosition := s.snapshot.Position()
-		if index+1 < len(s.committedExports) {
-			nextPosition = s.committedExports[index+1]
+	isDeleted, isAdded, nextPosition := map[string]bool{}, map[string]bool{}, s.snapshot.Position()
+	for _, listed := range slices.Backward(s.exports) {
+		if listed.tree != "" {
+			for sides, err := range s.StreamDifferences(ctx, "", "--diff-filter=A", base, listed.tree, "--") {
+				if err != nil {
+					return err
+				}
+				isAdded[sides[1].Path] = true
+			}
+		} else if listed.commit != "" {
+			for difference, err := range s.store.NewSnapshot(listed.position).ListDifferences(ctx, nextPosition, "") {
+				if err != nil {
+					return err
+				}
+				if difference.New == nil {
+					isDeleted[difference.Path] = true
+				}
+				s.markProgress()
+			}
+			nextPosition = listed.position
 		}
-		for difference, err := range s.store.NewSnapshot(position).ListDifferences(ctx, nextPosition, "") {
-			if err != nil {
-				return err
-			}
-			if difference.New == nil {
-				isDeleted[difference.Path] = true
-			}
-			s.markProgress()
+	}
+	entries, err := s.statPaths(ctx, s.snapshot, isAdded)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Version == 0 {
+			s.paths[entry.Path] = true
 		}
 	}
 	baseFiles, err := s.FindFiles(ctx, base, slices.Collect(maps.Keys(isDeleted)))
@@ -184,6 +212,14 @@ func (s pathSelection) visitFiles(ctx context.Context, directories []string, vis
 // addCreationsAndDeletions adds the paths that only one of the snapshot and base has.
 func (s pathSelection) addCreationsAndDeletions(ctx context.Context, base string) error {
 	isStored := map[string]bool{}
+	if s.since == 0 { // no difference is a deletion
+		for file, err := range (gitrepo.Tree{Repository: s.Repository, ID: base}).ListEntries(ctx) {
+			if err != nil {
+				return err
+			}
+			isStored[file.Path] = false
+		}
+	}
 	for difference, err := range s.store.NewSnapshot(s.since).ListDifferences(ctx, s.snapshot.Position(), "") {
 		if err != nil {
 			return err

@@ -66,6 +66,11 @@ func (w *Workspace) initRepository(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	for _, name := range []string{attributesDirectory, emptyDirectory} {
+		if err := os.Mkdir(filepath.Join(w.directory, name), 0o700); err != nil {
+			return err
+		}
+	}
 	if w.promisorRemotes, err = w.source.ListPromisorRemotes(ctx); err != nil {
 		return err
 	}

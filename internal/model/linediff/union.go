@@ -1,0 +1,34 @@
+package linediff
+
+import "slices"
+
+// MergeUnion is MergeTexts, but keeps the lines that either side added to a conflict, without markers.
+// Unlike git's union driver, it does not keep a line that one side removed.
+func MergeUnion(base, ours, theirs []byte) []byte {
+	if result := MergeAndResolve(base, ours, theirs, keepBoth); result.ConflictCount == 0 {
+		return result.Content
+	}
+	base, ours, theirs = DropRemovedLines(base, ours, theirs)
+	return MergeAndResolve(base, ours, theirs, keepBoth).Content
+}
+
+// DropRemovedLines returns the three texts without the lines of base that either side removed, so both sides only insert lines.
+func DropRemovedLines(base, ours, theirs []byte) (newBase, newOurs, newTheirs []byte) {
+	baseLines := SplitLines(base)
+	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
+	for _, edit := range slices.Concat(oursSide.edits, theirsSide.edits) {
+		clear(baseLines[edit.OldStart:edit.OldEnd])
+	}
+	applyEdits := func(side *mergeSide) []byte {
+		var output mergeOutput
+		end := 0
+		for _, edit := range side.edits {
+			output.writeLines(baseLines[end:edit.OldStart])
+			output.writeLines(side.lines[edit.NewStart:edit.NewEnd])
+			end = edit.OldEnd
+		}
+		output.writeLines(baseLines[end:])
+		return output.Content
+	}
+	return applyEdits(&mergeSide{}), applyEdits(oursSide), applyEdits(theirsSide)
+}

@@ -1,0 +1,125 @@
+package campaign
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestUnionMergeRestoresNoLineThatASideRemoved(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{
+		".gitattributes": "*.log merge=union\n", "reverted.log": text, "agent.log": "1\n2\n", "upstream.log": "1\n2\n",
+		"old.log": text + "x\n", "binary.log": "\x001",
+	})
+	position := f.SaveFiles("agent", tree{"reverted.log": text + "bad\n"})
+	f.runCommand(0, "export . --branch night")
+	f.squashWithoutTrailers("night")
+	f.Run("revert", position)
+	f.SaveFiles("agent", tree{
+		"agent.log": "1\n", "upstream.log": "1\n2\nagent\n", "old.log": text, "added.log": "agent\n", "binary.log": "\x00agent",
+	})
+	f.commitEdits(tree{
+		"reverted.log": text + "bad\nupstream\n", "agent.log": "1\n2\nupstream\n", "upstream.log": "1\n", "added.log": "upstream\n",
+		"old.log": absent, "new.log": text + "x\nupstream\n", "binary.log": "\x00upstream",
+	})
+	f.requireConflicts("binary.log")
+	f.requireTreeAfterImport("--on-conflict source", tree{
+		".gitattributes": "*.log merge=union\n", "reverted.log": text + "upstream\n", "agent.log": "1\nupstream\n", "upstream.log": "1\nagent\n",
+		"new.log": text + "upstream\n", "added.log": "agent\nupstream\n", "binary.log": "\x00upstream",
+	})
+}
+
+func TestRenameOntoANewPathOfTheOtherSideConflictsInBothPaths(t *testing.T) {
+	text, other := generateLines("line", 20), generateLines("other", 20)
+	for name, test := range map[string]struct {
+		store, source, expected tree
+		side                    string
+		conflicts               []string
+	}{
+		"onto a file": {
+			tree{"a": text + "agent\n", "b": "created\n"}, tree{"a": absent, "b": text},
+			tree{"a": text + "agent\n", "b": "created\n", "c": other}, "store", []string{"a", "b"},
+		},
+		"onto a file, and the rename wins": {
+			tree{"a": text + "agent\n", "b": "created\n"}, tree{"a": absent, "b": text},
+			tree{"b": text + "agent\n", "c": other}, "source", []string{"a", "b"},
+		},
+		"onto a directory": {
+			tree{"a": text + "agent\n", "b/file": "created\n"}, tree{"a": absent, "b": text},
+			tree{"a": text + "agent\n", "b/file": "created\n", "c": other}, "store", []string{"a", "b"},
+		},
+		"onto another rename": {
+			tree{"a": text + "agent\n", "c": absent, "b": other}, tree{"a": absent, "b": text},
+			tree{"a": text + "agent\n", "b": other}, "store", []string{"a", "b"},
+		},
+		"onto another rename, which loses": {
+			tree{"a": text + "agent\n", "c": absent, "b": other}, tree{"a": absent, "b": text},
+			tree{"b": text + "agent\n", "c": other}, "source", []string{"a", "b"},
+		},
+		"by the store": {
+			tree{"a": absent, "b": text}, tree{"a": text + "upstream\n", "b": "created\n"},
+			tree{"a": text + "upstream\n", "b": "created\n", "c": other}, "source", []string{"a", "b"},
+		},
+		"of an edited file to a directory": {
+			tree{"a": text + "agent\n"}, tree{"a": absent, "c": absent, "a/file": "created\n"},
+			tree{"a": text + "agent\n"}, "store", []string{"a"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startGitFixture(t, tree{"a": text, "c": other})
+			f.SaveFiles("agent", test.store)
+			for path, description := range test.source {
+				if description == absent {
+					f.runGit("rm", path)
+					delete(test.source, path)
+				}
+			}
+			f.commitEdits(test.source)
+			f.requireConflicts(test.conflicts...)
+			f.requireTreeAfterImport("--on-conflict "+test.side, test.expected)
+		})
+	}
+}
+
+// startUpgradedFixture has an import of files as release ce48c43 recorded it.
+func startUpgradedFixture(t *testing.T, files tree) *gitFixture {
+	f := &gitFixture{startFixture(t), gittest.InitRepository(t)}
+	commit := f.commitEdits(files)
+	f.SaveFiles("import", files)
+	require.NoError(t, control.NewClient(f.Connect("")).PutImportTag(testcluster.NewContext(t), "git-"+commit, f.GetHead()))
+	return f
+}
+
+// To the store and the clone, the squash of an unrecorded export whose branch is gone is any commit with the exported edits.
+func TestImportDoesNotRestoreWhatAnUnrecordedExportHad(t *testing.T) {
+	text, created := generateLines("line", 20), generateLines("created", 20)
+	edited := strings.Replace(text, "line5\n", "", 1)
+	original := tree{"added": text, "removed": text, "old": "old\n" + edited, "deleted": "1", "mode": "1", "kept": text, "binary": "\x001"}
+	f := startUpgradedFixture(t, original)
+	position := f.SaveFiles("bad", tree{
+		"added": text + "bad\n", "removed": edited, "old": "old\n" + edited + "bad\n", "deleted": absent, "mode": "executable:1",
+		"created": "bad\n", "moved": created, "binary": "\x002",
+	})
+	f.SaveFiles("agent", tree{"kept": text + "first\n"})
+	f.SaveFiles("agent", tree{"kept": text + "second\n"})
+	f.Run("revert", position)
+	f.commitEdits(tree{
+		"added": text + "bad\nupstream\n", "removed": edited, "old": absent, "new": "old\n" + edited + "bad\n", "deleted": absent,
+		"mode": "executable:1", "created": "bad\n", "renamed": created, "binary": "\x002", "kept": "upstream\n" + text, "upstream": "1",
+	})
+	f.requireConflicts("added", "binary", "created", "deleted", "mode", "new", "old", "removed", "renamed")
+	original["kept"], original["upstream"] = "upstream\n"+text+"second\n", "1"
+	f.requireTreeAfterImport("--on-conflict store", original)
+
+	// Every later export is recorded, so the same edit without one is upstream's own.
+	f.Run("revert", f.SaveFiles("agent", tree{"upstream": "2"}))
+	f.commitEdits(tree{"upstream": "2"})
+	original["upstream"] = "2"
+	f.requireTreeAfterImport("", original)
+}
