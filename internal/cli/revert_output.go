@@ -22,9 +22,9 @@ var revertReasonDescriptions = map[revert.Reason]string{
 	revert.ReasonRemoved:     "the file or the reverted lines were removed, and may have moved",
 	revert.ReasonEdited:      "the revert would delete it",
 	revert.ReasonUnmergeable: "it cannot be merged by lines",
-	revert.ReasonReapplied:   "its earlier revert was undone, unlike that of other files",
+	revert.ReasonReapplied:   "a later change undid a part of its earlier revert",
 	revert.ReasonCollision:   "a path would be both a file and a directory",
-	revert.ReasonUnsavable:   "the reverted file does not decode, or no new change may hold it",
+	revert.ReasonUnsavable:   "the reverted file was redacted or does not decode, or no new change may hold it",
 	revert.ReasonContended:   "it changed during every attempt to save",
 }
 

@@ -145,7 +145,7 @@ func TestImportRefusesCollisionsBeforeSaving(t *testing.T) {
 	f.commitEdits(tree{"b": absent, "build": "1", "docs/index": "1"})
 	f.requireRefusal(1, "import . --directory",
 		"build/run: saved at position 2, and collides with a file or directory of the source\n  docs: ")
-	f.requireConflicts("build", "docs")
+	f.requireConflicts("b", "build", "docs") // git takes build for the renamed b
 }
 
 func TestInterruptedImportResumesAndKeepsLaterEdits(t *testing.T) {

@@ -40,7 +40,7 @@ func TestWriterImportsButCannotChangeImportTags(t *testing.T) {
 		}
 	}
 	require.ErrorIs(t, sequencers.PutImportTag(ctx, recordName, 0), apierror.PermissionDenied)
-	require.Regexp(t, "^"+recordName+" 1\n"+recordName+"-started-[0-9a-f]{16} 0\nimport 1\n$", cluster.Run("tag"))
+	require.Regexp(t, "^"+recordName+" 1\n"+recordName+"-settled-0 0\n"+recordName+"-started-[0-9a-f]{16} 0\nimport 1\n$", cluster.Run("tag"))
 }
 
 // Earlier releases let a writer move or delete the tag of an imported commit.

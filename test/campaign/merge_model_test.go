@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
+	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
 
 var (
@@ -44,9 +45,11 @@ type mergeModel struct {
 	random *rand.Rand
 	// onlyMerges means that exports reach upstream with their commits, so git alone can compute what an import must give.
 	onlyMerges bool
-	nameCount  int
-	lastPath   string
-	lastLine   int
+	// collects means that the history is collected at times.
+	collects  bool
+	nameCount int
+	lastPath  string
+	lastLine  int
 	// checkedPosition is the last one that applyHistory has seen, and stored is its tree.
 	checkedPosition uint64
 	stored          tree
@@ -78,8 +81,11 @@ func TestImportMergesAsUpstreamAndAgentsWrote(t *testing.T) {
 					m.saveEdit, m.saveEdit, m.saveEdit, m.revertChange, m.revertChange, m.commitEdit, m.commitEdit, m.revertTakenCommit,
 					m.runExport, m.runExport, m.takeExport, m.takeExport, m.takeExport, m.runImport, m.runImport, m.runImport,
 				}
-				for range mergeModelSteps {
-					steps[m.random.IntN(len(steps))]()
+				for step := range mergeModelSteps {
+					if steps[m.random.IntN(len(steps))](); m.collects && step%20 == 19 {
+						m.applyHistory(false)
+						m.collectHistory()
+					}
 				}
 				importCount.Add(int64(m.importCount))
 				refusalCount.Add(int64(m.refusalCount))
@@ -100,7 +106,11 @@ func startMergeModel(t *testing.T, seed uint64) *mergeModel {
 	for index := range 9 {
 		files[fmt.Sprintf("d%d/%s", index%3, m.generateName("file"))] = m.generateFile()
 	}
-	m.gitFixture = startGitFixture(t, files)
+	if m.collects = seed%4 == 2; m.collects {
+		m.gitFixture = startArchivedGitFixture(t, files)
+	} else {
+		m.gitFixture = startGitFixture(t, files)
+	}
 	m.bases = []string{m.runGit("rev-parse", "main")}
 	m.applyHistory(false)
 	return m
@@ -326,12 +336,8 @@ func (m *mergeModel) runDisturbedImport() (isKilled bool) {
 		isKilled = true
 		m.killCommand(m.random, m.repository, "import", ".", "--jobs", "1")
 		// Opening the agent fences a change that is still in flight.
-		agent, err := m.Store.OpenAgent(testcluster.NewContext(m.T), gitimport.DefaultAgent)
-		require.NoError(m.T, err)
-		if agent.NextSequence() > 1 {
-			_, err = m.Store.WaitForOutcome(testcluster.NewContext(m.T), gitimport.DefaultAgent, agent.NextSequence()-1)
-			require.NoError(m.T, err)
-		}
+		_, _, openErr := saveretry.OpenSettledAgent(testcluster.NewContext(m.T), m.Store, gitimport.DefaultAgent)
+		require.NoError(m.T, openErr)
 	}
 	m.T.Log("disturbed import:", err)
 	m.applyHistory(false)

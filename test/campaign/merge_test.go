@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
@@ -247,4 +249,31 @@ func TestExportWarnsAboutAFileThatHostsRefuse(t *testing.T) {
 	f.SaveFiles("agent", tree{"large": strings.Repeat("\x00", 100_000_001), "small": "1"})
 	require.Equal(t, "cutlog: large has 100000001 bytes, and git hosts commonly refuse a push with a file of more than 100 MB\n",
 		f.runCommand(0, "export . --branch night"))
+}
+
+func TestImportEndsWhileAnAgentSavesItsFileWithoutPause(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"a": text, "b": "1"})
+	f.commitEdits(tree{"a": "upstream\n" + text, "b": "2"})
+	agent, err := f.Store.OpenAgent(t.Context(), "agent")
+	require.NoError(t, err)
+	var isImported atomic.Bool
+	var writer errgroup.Group
+	var added string
+	writer.Go(func() error {
+		for index := 0; !isImported.Load(); index++ {
+			line := fmt.Sprintln("agent", index)
+			added += line
+			appendLine := func(content []byte, _ bool) ([]byte, error) { return append(content, line...), nil }
+			if _, err := agent.Update(t.Context(), "a", "", appendLine); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	output, exitCode := f.runShell("cutlog import .")
+	isImported.Store(true)
+	require.NoError(t, writer.Wait())
+	require.Zero(t, exitCode, output)
+	require.Equal(t, tree{"a": "upstream\n" + text + added, "b": "2"}, f.readStore())
 }

@@ -57,15 +57,11 @@ func (p *Plan) Save(ctx context.Context, message string) error {
 
 // openSaver fences a killed or concurrent revert. If that one's last change was published after the plan's tree, it builds the plan again.
 func (p *Plan) openSaver(ctx context.Context) (*client.Agent, error) {
-	agent, err := p.store.OpenAgent(ctx, p.options.Saver)
-	if err != nil || agent.NextSequence() == 1 {
+	agent, lastPosition, err := saveretry.OpenSettledAgent(ctx, p.store, p.options.Saver)
+	if err != nil || lastPosition <= p.tree.Position() {
 		return agent, err
 	}
-	last, err := p.store.WaitForOutcome(ctx, p.options.Saver, agent.NextSequence()-1)
-	if err != nil || last.Position <= p.tree.Position() {
-		return agent, err
-	}
-	rebuilt, err := BuildPlan(ctx, p.store, p.selection, last.Position, p.options)
+	rebuilt, err := BuildPlan(ctx, p.store, p.selection, lastPosition, p.options)
 	if err == nil {
 		*p = *rebuilt
 	}

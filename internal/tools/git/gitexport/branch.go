@@ -3,6 +3,7 @@ package gitexport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -65,7 +66,7 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 	}
 	tipTree := &lineage.ExportedTree{Head: client.Head{Position: branchBase.Position}}
 	if newest != nil {
-		if tipTree, err = r.verifyPosition(ctx, newest); err != nil {
+		if tipTree, err = r.verifyPosition(ctx, tip, newest); err != nil {
 			return nil, err
 		}
 	}
@@ -75,8 +76,8 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 		return nil, err
 	}
 	branch := &branchState{tip: tip, parent: checkpoint{commit: base.Commit}, position: base.Position}
-	branch.needsCommit = !lineage.IsExactImport(base)
-	if lineage.IsExactImport(base) {
+	branch.needsCommit = !lineage.IsExactImport(base) || !r.hasTree(base.Position)
+	if !branch.needsCommit {
 		if branch.trusted, err = r.verifyImport(ctx, base); err != nil {
 			return nil, err
 		}
@@ -86,7 +87,7 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 			return nil, err
 		}
 	}
-	if base.Commit != "" && !lineage.IsExactImport(base) {
+	if base.Commit != "" && branch.needsCommit {
 		branch.trusted = r.findExactImport(ctx, base)
 	}
 	switch {
@@ -95,9 +96,15 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 		branch.needsCommit = branch.needsCommit || branch.secondParent != ""
 	case newest != nil:
 		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
+		if tipTree.IsExpired {
+			branch.parent, branch.needsCommit = checkpoint{commit: tip}, true
+		}
 		if base.Position > tipHead.Position { // the same commit was imported again
 			_, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
 		}
+	}
+	if errors.Is(err, client.ErrPositionExpired) {
+		err = r.newBranchError("is not merged into commit %s, and the positions that show whether --replace kept it were collected", base.Commit)
 	}
 	return branch, err
 }
@@ -253,8 +260,15 @@ func (r *exportRun) newBranchError(format string, arguments ...any) error {
 		gitrepo.SelectUnusedBranch(r.branches, r.options.Position))
 }
 
-func (r *exportRun) verifyPosition(ctx context.Context, exported *lineage.ExportedCommit) (*lineage.ExportedTree, error) {
+// verifyPosition returns the tree of tip. If that was collected, the result has only its position, and IsExpired.
+func (r *exportRun) verifyPosition(ctx context.Context, tip string, exported *lineage.ExportedCommit) (*lineage.ExportedTree, error) {
 	r.tipSkipsImport = len(exported.SkippedImports) > 0
+	if !r.hasTree(exported.Position) {
+		if !slices.Contains(protocol.ParseExportRecords(r.tags), protocol.ExportRecord{Commit: tip, Position: exported.Position}) {
+			return nil, r.newBranchError("is at position %d, which was collected, and the store has no record of that export", exported.Position)
+		}
+		return &lineage.ExportedTree{Head: client.Head{Position: exported.Position}, IsExpired: true}, nil
+	}
 	tree, err := r.loadTree(ctx, exported.Position, exported.SkippedImports)
 	if err == nil && tree.Head.HistoryHash.String() != exported.HistoryHash {
 		err = r.newBranchError("was exported from another cluster: the history differs at position %d", exported.Position)

@@ -65,10 +65,11 @@ type plannedCommit struct {
 
 type exportRun struct {
 	*gitrepo.Repository
-	store   *client.Client
-	options Options
-	tags    []client.Tag
-	lineage lineage.Lineage
+	store     *client.Client
+	options   Options
+	tags      []client.Tag
+	lineage   lineage.Lineage
+	retention client.Retention
 	// tree is the tree of options.Position.
 	tree *lineage.ExportedTree
 	// tipSkipsImport means that the branch's tip leaves out an import's changes, so it differs from the tree of its position.
@@ -105,6 +106,12 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 	}
 	if run.tags, err = store.ListTags(ctx); err != nil {
 		return nil, err
+	}
+	if run.retention, err = store.GetRetention(ctx); err != nil {
+		return nil, err
+	}
+	if err := run.retention.CheckTree(options.Position); err != nil {
+		return nil, fmt.Errorf("%w; to export the next tree that remains, repeat the export with --at %d", err, run.retention.FindTree(options.Position))
 	}
 	if run.lineage, err = run.loadLineage(ctx); err != nil {
 		return nil, err
@@ -152,6 +159,9 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 	return &Result{options.Branch, options.Position, tip.commit, len(plan), run.warnings}, nil
 }
 
+// hasTree reports whether the store has not collected the tree at position.
+func (r *exportRun) hasTree(position uint64) bool { return r.retention.CheckTree(position) == nil }
+
 // isBookkeepingTag reports whether tag only delimits the changes of an import.
 func isBookkeepingTag(tag client.Tag) bool {
 	records := protocol.ParseImportRecords([]client.Tag{tag})
@@ -162,7 +172,8 @@ func isBookkeepingTag(tag client.Tag) bool {
 func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan []plannedCommit, err error) {
 	tagNames := map[uint64][]string{r.options.Position: nil}
 	for _, tag := range r.tags {
-		if r.options.PerTag && branch.position < tag.Position && tag.Position <= r.options.Position && !isBookkeepingTag(tag) {
+		if r.options.PerTag && branch.position < tag.Position && tag.Position <= r.options.Position && !isBookkeepingTag(tag) &&
+			r.hasTree(tag.Position) {
 			tagNames[tag.Position] = append(tagNames[tag.Position], tag.Name)
 		}
 	}
@@ -171,7 +182,10 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 	}
 	positions := slices.Collect(maps.Keys(tagNames))
 	if step := r.options.PositionsPerCommit; step > 0 {
-		for multiple := branch.position/step + 1; multiple <= r.options.Position/step; multiple++ {
+		if lastExpired := r.retention.GetLastExpired(); lastExpired/step > branch.position/step {
+			r.addWarning("--every made no commits before position %d, because those positions were collected", r.retention.Oldest)
+		}
+		for multiple := max(branch.position, r.retention.GetLastExpired())/step + 1; multiple <= r.options.Position/step; multiple++ {
 			positions = append(positions, multiple*step)
 		}
 	}

@@ -69,7 +69,7 @@ func (r *exportRun) runFastImport(ctx context.Context, parent checkpoint, plan [
 func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, parent checkpoint, planned plannedCommit) error {
 	var unixSeconds int64
 	if planned.head.Position > 0 {
-		last, err := r.store.GetChange(ctx, planned.head.Position)
+		last, err := r.store.GetChange(ctx, max(planned.head.Position, r.retention.Oldest)) // a tagged tree outlasts its change
 		if err != nil {
 			return err
 		}

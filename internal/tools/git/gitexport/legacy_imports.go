@@ -17,7 +17,8 @@ const searchCacheDirectory = "cutlog/searched-history-v1"
 // checkLegacyImports fails if the exported tree has files of a later commit than the newest recorded one, because the
 // export would carry them as its own changes. Earlier releases did not record every start, and let writers delete a record.
 func (r *exportRun) checkLegacyImports(ctx context.Context) error {
-	filter := client.HistoryFilter{From: r.lineage.Newest.Position + 1, To: min(r.options.Position, r.lineage.LegacyEnd)}
+	from := max(r.lineage.Newest.Position+1, r.retention.Oldest)
+	filter := client.HistoryFilter{From: from, To: min(r.options.Position, r.lineage.LegacyEnd)}
 	if filter.From > filter.To {
 		return nil
 	}
@@ -52,7 +53,7 @@ func (r *exportRun) checkLegacyImports(ctx context.Context) error {
 func (r *exportRun) readSearchCache(ctx context.Context, cachePath string) (position uint64, _ error) {
 	var historyHash string
 	cached, _ := os.ReadFile(cachePath)
-	if fieldCount, _ := fmt.Sscan(string(cached), &position, &historyHash); fieldCount != 2 || position > r.options.Position {
+	if fieldCount, _ := fmt.Sscan(string(cached), &position, &historyHash); fieldCount != 2 || position > r.options.Position || !r.hasTree(position) {
 		return 0, nil
 	}
 	head, err := r.store.NewSnapshot(position).GetHead(ctx)

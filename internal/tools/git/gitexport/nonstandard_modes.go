@@ -3,6 +3,7 @@ package gitexport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -42,10 +43,13 @@ func (m importedModes) findMode(entry client.Entry) string {
 // loadImportedModes returns the modes of the newest import at or before position.
 func (r *exportRun) loadImportedModes(ctx context.Context, position uint64) (importedModes, error) {
 	record := r.lineage.FindImport(func(record protocol.ImportRecord) bool { return record.Position <= position })
-	if modes, isCached := r.modesByImport[record]; isCached {
+	if modes, isCached := r.modesByImport[record]; isCached || !r.hasTree(record.Position) {
 		return modes, nil
 	}
 	octalModes, err := r.lineage.LoadModes(ctx, r.store, record.Commit)
+	if errors.Is(err, client.ErrPositionExpired) {
+		octalModes, err = r.readCommittedModes(ctx, record.Commit)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +62,15 @@ func (r *exportRun) loadImportedModes(ctx context.Context, position uint64) (imp
 	}
 	r.modesByImport[record] = modes
 	return modes, err
+}
+
+// readCommittedModes replaces a path list that was collected.
+func (r *exportRun) readCommittedModes(ctx context.Context, commit string) (map[string]string, error) {
+	if resolved, err := r.ResolveCommit(ctx, commit); err != nil || resolved == "" {
+		r.addWarning("files with an obsolete mode get the usual one, because their list was collected, and the repository lacks commit %s", commit)
+		return nil, err
+	}
+	return gitrepo.Tree{Repository: r.Repository, ID: commit}.ListNonstandardModes(ctx)
 }
 
 // loadTipModes returns the nonstandard modes of a branch that descends from no import, or nil if no import recorded any.

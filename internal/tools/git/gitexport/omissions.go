@@ -2,6 +2,7 @@ package gitexport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // Earlier releases stored files that git refuses, and a put that keeps the mode can still
-// store one. An export omits such a version, and one that does not decode, so the path stays as the parent commit has it.
+// store one. An export omits such a version, and one that is redacted or does not decode, so the path stays as the parent commit has it.
 
 // maxCheckoutPathBytes is the longest path that git can create on Linux.
 const maxCheckoutPathBytes = 4095
@@ -65,8 +66,13 @@ func (r *exportRun) listOmissions(
 		}
 	}
 	skipEntry := func(entry client.Entry, err error) {
-		r.undecodable = append(r.undecodable, entry)
-		omitEntry(entry, apierror.From(err).Message)
+		reason := apierror.From(err).Message
+		if errors.Is(err, client.ErrContentRedacted) {
+			reason += "; the commit has that path as its parent has it, or lacks it"
+		} else {
+			r.undecodable = append(r.undecodable, entry)
+		}
+		omitEntry(entry, reason)
 	}
 	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(entries), skipEntry) {
 		if err != nil {

@@ -40,6 +40,11 @@ func (r *exportRun) checkUnfinishedImport() error {
 	if attempt.Commit != "" {
 		source = "commit " + attempt.Commit
 	}
+	if r.tree.IsExpired {
+		return fmt.Errorf("position %d may have changes from the import of %s, which is not recorded as complete there, and whose history "+
+			"was collected; run that import again and export a later position, or name the commit that the tree is based on with --parent",
+			r.options.Position, source)
+	}
 	if !r.options.SkipUnfinishedImport {
 		return fmt.Errorf("position %d has changes from the import of %s, which is not recorded as complete there; "+
 			"run that import again and export a later position, or, to leave those changes out, repeat the export with%s",

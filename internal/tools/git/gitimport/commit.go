@@ -18,6 +18,9 @@ import (
 // maxMergeAttempts bounds how often files are merged again because agents have saved them meanwhile.
 const maxMergeAttempts = 500
 
+// minAttemptsBeforeRebase is how often git merges files again before upload.rebases is set.
+const minAttemptsBeforeRebase = 3
+
 // commitImport merges a commit into the store, or replaces the store's tree with it.
 type commitImport struct {
 	*importRun
@@ -83,6 +86,10 @@ func (c *commitImport) loadUnfinished(ctx context.Context) (err error) {
 	}
 	// An import with --replace takes over what earlier ones have left.
 	for index, attempt := range slices.Backward(c.unfinished.Writers) {
+		if attempt.IsReplace && c.unfinished.IsExpired {
+			return c.adviseReplacement(ctx, fmt.Errorf("the import with --replace that began after position %d is unfinished, "+
+				"and its changes were collected", attempt.Position), "--replace --force")
+		}
 		if attempt.Commit != c.result.Commit {
 			return c.describeUnfinished(ctx, attempt)
 		}
@@ -95,12 +102,15 @@ func (c *commitImport) loadUnfinished(ctx context.Context) (err error) {
 }
 
 // saveCommit resumes an interrupted import by planning it again from the position at which it began, and skipping the files that it saved.
+// If that position was collected, it merges into the head.
 func (c *commitImport) saveCommit(ctx context.Context) (err error) {
 	pass, replaces := &upload{base: c.head}, c.options.Replace
 	c.merger.Winner = c.options.Winner
 	if writers := c.unfinished.Writers; len(writers) > 0 && !c.options.Replace {
-		pass.base, replaces = c.store.NewSnapshot(writers[0].Position), writers[0].IsReplace
-		pass.skippedPaths = c.unfinished.ListPathsWrittenAfter(writers[0].Position)
+		if !c.unfinished.IsExpired {
+			pass.base, replaces = c.store.NewSnapshot(writers[0].Position), writers[0].IsReplace
+			pass.skippedPaths = c.unfinished.ListPathsWrittenAfter(writers[0].Position)
+		}
 		c.options.Winner = cmp.Or(c.options.Winner, writers[len(writers)-1].Winner)
 		c.merger.Winner = cmp.Or(writers[0].Winner, c.options.Winner)
 	}
@@ -111,12 +121,11 @@ func (c *commitImport) saveCommit(ctx context.Context) (err error) {
 		err = c.savePlan(ctx, pass, plan)
 	}
 	for attemptCount := 0; err == nil && len(pass.lostFiles) > 0; attemptCount++ {
-		if conflict := pass.lastConflict; attemptCount == maxMergeAttempts {
-			return c.abandonUnlessSaved(ctx, fmt.Errorf("agents saved %q during each of %d merges, last agent %s at position %d; "+
-				"run the import again when they save it less often", conflict.Path, attemptCount, conflict.Agent, conflict.Position))
+		if attemptCount == maxMergeAttempts {
+			return c.abandonUnlessSaved(ctx, describeContention(pass.lastConflict))
 		}
 		if plan, err = c.mergeAgain(ctx, plan, pass.lostFiles); err == nil {
-			pass = &upload{base: plan.Snapshot}
+			pass = &upload{base: plan.Snapshot, rebases: attemptCount >= minAttemptsBeforeRebase}
 			err = c.savePlan(ctx, pass, plan)
 		}
 	}

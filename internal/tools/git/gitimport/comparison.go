@@ -19,7 +19,10 @@ type overwrite struct {
 	lastEdit uint64
 }
 
-func (o overwrite) describeLastEdit() error {
+func (o overwrite) describeLastEdit(retention client.Retention) error {
+	if retention.CheckChange(o.lastEdit) != nil {
+		return fmt.Errorf("an agent may have changed it before position %d, and that history was collected", retention.Oldest)
+	}
 	if o.current.Version == 0 {
 		return fmt.Errorf("deleted at position %d", o.lastEdit)
 	}

@@ -140,7 +140,9 @@ func (p *directoryPlan) loadInterruptedImports(ctx context.Context) error {
 	if len(attempts) == 0 || p.options.Replace {
 		return nil
 	}
-	p.resumed = new(attempts[0])
+	if p.retention.GetLastExpired() == 0 || attempts[0].Position >= p.retention.Oldest {
+		p.resumed = new(attempts[0])
+	}
 	attempts = slices.DeleteFunc(attempts, func(attempt lineage.Attempt) bool { return !attempt.IsReplace })
 	tree, err := lineage.LoadExportedTree(ctx, p.store, lineage.Lineage{Attempts: attempts}, p.head.Position())
 	if err == nil && tree.IsPartial() {
@@ -188,7 +190,7 @@ func (p *directoryPlan) planOverwrite(ctx context.Context, write overwrite) erro
 		isWork, err = p.hasNetEdit(ctx, write)
 	}
 	if isWork && !p.options.Force {
-		p.refusals.add(write.current.Path, write.describeLastEdit())
+		p.refusals.add(write.current.Path, write.describeLastEdit(p.retention))
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -217,6 +219,20 @@ func (p *directoryPlan) hasNetEdit(ctx context.Context, write overwrite) (bool, 
 		if write.current.Version == 0 || edit.entry.SHA256 == write.target.SHA256 {
 			return true, nil
 		}
+	}
+	if importPosition < p.retention.GetLastExpired() {
+		// The history no longer shows the last import of the path. A file that the newest import left absent is no agent's deletion.
+		for _, record := range protocol.ParseImportRecords(p.tags) {
+			if record.State != protocol.ImportStarted {
+				importPosition = record.Position
+			}
+		}
+		if write.current.Version != 0 || write.lastEdit > p.retention.GetLastExpired() {
+			return true, nil
+		}
+	}
+	if p.retention.CheckTree(importPosition) != nil {
+		return true, nil
 	}
 	imported, err := p.statPath(ctx, importPosition, write.current.Path)
 	return !lineage.IsSameFile(imported, write.current), err

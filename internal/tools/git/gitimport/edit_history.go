@@ -33,8 +33,8 @@ func (r *importRun) loadEditHistory(ctx context.Context) (*editHistory, error) {
 	if unfinished := r.lineage.ListUnfinished(); len(unfinished) > 0 {
 		history.firstUnfinishedPosition = unfinished[0].Position
 	}
-	filter := client.HistoryFilter{From: history.exactPosition + 1, To: r.head.Position()}
-	if filter.From > filter.To || filter.To-history.exactPosition >= r.result.FileCount {
+	filter := client.HistoryFilter{From: max(history.exactPosition, r.retention.GetLastExpired()) + 1, To: r.head.Position()}
+	if filter.From > filter.To || filter.To-filter.From+1 >= r.result.FileCount {
 		return history, nil
 	}
 	for published, err := range r.store.ListHistory(ctx, filter) {
@@ -55,7 +55,7 @@ func (h *editHistory) statPath(ctx context.Context, position uint64, path string
 	return entries[0], nil
 }
 
-// changeOrigin is the import that saved a change. It is zero for an agent's change.
+// changeOrigin is the import that saved a change. It is zero for an agent's change, and for a collected one.
 type changeOrigin struct {
 	directory    string
 	isUnfinished bool
@@ -66,7 +66,7 @@ type changeOrigin struct {
 func (h *editHistory) findOrigin(ctx context.Context, position uint64) (changeOrigin, error) {
 	cached, _ := h.origins.Load(position)
 	origin, isCached := cached.(changeOrigin)
-	if isCached {
+	if isCached || h.retention.CheckChange(position) != nil {
 		return origin, nil
 	}
 	containsChange := func(attempt lineage.Attempt) bool { return attempt.ContainsChange(position) }
@@ -113,10 +113,10 @@ type pathEdit struct {
 	entry     client.Entry
 }
 
-// listEdits yields the edits of path after position start and through position end, newest first.
+// listEdits yields the retained edits of path after position start and through position end, newest first.
 func (h *editHistory) listEdits(ctx context.Context, path string, start, end uint64) iter.Seq2[pathEdit, error] {
 	return func(yield func(pathEdit, error) bool) {
-		if start >= end {
+		if start = max(start, h.retention.GetLastExpired()); start >= end {
 			return
 		}
 		for published, err := range h.store.ListHistory(ctx, client.HistoryFilter{From: start + 1, To: end, Path: path, NewestFirst: true}) {
@@ -134,6 +134,7 @@ func (h *editHistory) listEdits(ctx context.Context, path string, start, end uin
 }
 
 // findLastEdit returns the position that gave a path its current state. For one at or before exactPosition it may return 0.
+// An absent path without a retained deletion may have been deleted at the last collected position.
 func (h *editHistory) findLastEdit(ctx context.Context, current client.Entry) (uint64, error) {
 	if current.Version != 0 {
 		return current.Version, nil
@@ -141,7 +142,7 @@ func (h *editHistory) findLastEdit(ctx context.Context, current client.Entry) (u
 	// Starting after a known deletion reads a large change once, and not once for each of its paths.
 	cached, _ := h.knownDeletions.Load(current.Path)
 	knownPosition, _ := cached.(uint64)
-	if h.knowsAllDeletions {
+	if knownPosition = max(knownPosition, h.retention.GetLastExpired()); h.knowsAllDeletions {
 		return knownPosition, nil
 	}
 	for edit, err := range h.listEdits(ctx, current.Path, max(h.exactPosition, knownPosition), h.head.Position()) {

@@ -100,7 +100,7 @@ type FileChange struct {
 	IsDeletion bool   `json:"deleted"`
 }
 
-// RemovedEdit is a path whose state an agent saved at Position.
+// RemovedEdit is a path whose state an agent saved at Position. If that was collected, it may have been an import, or earlier.
 type RemovedEdit struct {
 	Path     string `json:"path"`
 	Position uint64 `json:"position"`
@@ -117,6 +117,7 @@ type importRun struct {
 	isOutsideSource func(path string) bool
 	tags            []client.Tag
 	lineage         lineage.Lineage
+	retention       client.Retention
 	// head is the store before this run. It includes every change of an interrupted run.
 	head   client.Snapshot
 	writer *changeWriter
@@ -176,6 +177,9 @@ func (r *importRun) loadStoreState(ctx context.Context) (err error) {
 		return err
 	}
 	if r.tags, err = r.store.ListTags(ctx); err != nil {
+		return err
+	}
+	if r.retention, err = r.store.GetRetention(ctx); err != nil {
 		return err
 	}
 	head, err := r.store.GetHead(ctx)

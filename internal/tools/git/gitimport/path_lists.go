@@ -44,7 +44,7 @@ func (r *importRun) saveAssertions(ctx context.Context, message string, files []
 // If the previous import has an equal list, the record names that one's changes.
 func (r *importRun) recordPathList(ctx context.Context, kind string, files []gitrepo.File) (err error) {
 	for _, record := range r.lineage.PathLists[r.lineage.Newest.Commit] {
-		if record.Kind != kind {
+		if record.Kind != kind || r.retention.CheckChange(record.FirstPosition) != nil {
 			continue
 		}
 		if paths, err := lineage.LoadPathList(ctx, r.store, record); err != nil {

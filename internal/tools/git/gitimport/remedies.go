@@ -49,7 +49,9 @@ func (c *commitImport) formatExport(ctx context.Context) (string, error) {
 	branches, branchesErr := c.commit.ListBranches(ctx)
 	parent, err := c.merger.ResolveCommit(ctx, c.lineage.Newest.Commit)
 	flags := c.unfinished.FormatExportFlags()
-	if parent != c.lineage.Newest.Commit {
+	if c.unfinished.IsExpired { // the import's changes cannot be left out
+		flags = " --parent " + cmp.Or(parent, c.commit.ID)
+	} else if parent != c.lineage.Newest.Commit {
 		flags += " --root"
 	}
 	return fmt.Sprintf("`cutlog export %s --branch %s%s%s`", gitformat.QuoteShellWord(c.commit.Directory),
@@ -79,11 +81,15 @@ func (c *commitImport) describeMissingBase(ctx context.Context, cause error) err
 		return fmt.Errorf("nothing was imported, because %w; run `git -C %s fetch --unshallow`, and repeat the import",
 			cause, gitformat.QuoteShellWord(c.commit.Directory))
 	case errors.Is(cause, storemerge.ErrOtherHistory):
-		export, err := c.formatExport(ctx)
-		return cmp.Or(err, fmt.Errorf("nothing was imported, because %w\nto keep the store's work on a branch and make the store's tree "+
-			"equal to the source, run %s, and repeat the import with --replace", cause, export))
+		return c.adviseReplacement(ctx, cause, "--replace")
 	}
 	return cause
+}
+
+func (c *commitImport) adviseReplacement(ctx context.Context, cause error, flags string) error {
+	export, err := c.formatExport(ctx)
+	return cmp.Or(err, fmt.Errorf("nothing was imported, because %w\nto keep the store's work on a branch and make the store's tree "+
+		"equal to the source, run %s, and repeat the import with %s", cause, export, flags))
 }
 
 func (c *commitImport) describeUnfinished(ctx context.Context, attempt lineage.Attempt) error {

@@ -112,7 +112,7 @@ func (c *commitImport) refuseUnexportedWork(ctx context.Context, removed []overw
 	}
 	var refusals refusalList
 	for _, write := range removed {
-		refusals.add(write.current.Path, write.describeLastEdit())
+		refusals.add(write.current.Path, write.describeLastEdit(c.retention))
 	}
 	// No branch can carry an edit that returns a file to the state from which an export starts.
 	parent, parentErr := c.merger.ResolveCommit(ctx, c.lineage.Newest.Commit)

@@ -20,6 +20,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/saveretry"
 )
 
+// rebaseTimeout bounds the merges in memory of one change.
+const rebaseTimeout = time.Minute
+
 // changeWriter saves an import's changes, as one agent for each job.
 type changeWriter struct {
 	*importRun
@@ -45,6 +48,8 @@ type upload struct {
 	adoptedPaths map[string]bool
 	// mergedPaths have agents' edits.
 	mergedPaths map[string]bool
+	// rebases means that a change which loses is merged again in memory, which takes far less time than git does.
+	rebases bool
 
 	// The pass sets the remaining fields. isAtomic means that it is one change.
 	isAtomic bool
@@ -67,9 +72,7 @@ func (w *changeWriter) openAgents(ctx context.Context) error {
 			name = fmt.Sprintf("%s-%d", name, index+1)
 		}
 		group.Go(func() (err error) {
-			if w.agents[index], err = w.store.OpenAgent(ctx, name); err == nil && w.agents[index].NextSequence() > 1 {
-				_, err = w.store.WaitForOutcome(ctx, name, w.agents[index].NextSequence()-1)
-			}
+			w.agents[index], _, err = saveretry.OpenSettledAgent(ctx, w.store, name)
 			return err
 		})
 	}
@@ -179,6 +182,12 @@ func (w *changeWriter) saveBatch(
 		if receipt, err = saveretry.SaveChange(ctx, agent, built.Change); err != nil {
 			return err
 		}
+		if len(receipt.Conflicts) > 0 && pass.rebases {
+			built.Message = lineage.MergeMessagePrefix + w.result.Commit
+			if receipt, err = rebaseChange(ctx, agent, built.Change, receipt); err != nil {
+				return err
+			}
+		}
 		if receipt.Status != client.StatusApplied && len(receipt.Conflicts) == 0 {
 			return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 		}
@@ -196,6 +205,22 @@ func (w *changeWriter) saveBatch(
 	w.result.Position, w.hasSaved = max(w.result.Position, receipt.Position), w.hasSaved || receipt.Position != 0
 	w.countBatch(batch, built.files)
 	return nil
+}
+
+// rebaseChange returns a conflict if lost does not merge in memory.
+func rebaseChange(ctx context.Context, agent *client.Agent, lost client.Change, receipt client.Receipt) (client.Receipt, error) {
+	rebaseContext, cancel := context.WithTimeout(ctx, rebaseTimeout)
+	defer cancel()
+	last, err := agent.RetryWithRebase(rebaseContext, lost, receipt)
+	if err != nil && rebaseContext.Err() != nil && ctx.Err() == nil {
+		err = describeContention(receipt.Conflicts[0])
+	}
+	return last, err
+}
+
+func describeContention(conflict client.Conflict) error {
+	return fmt.Errorf("agents saved %q during every merge, such as agent %s at position %d; run the import again when they save it less often",
+		conflict.Path, conflict.Agent, conflict.Position)
 }
 
 func (w *changeWriter) countBatch(batch fileBatch, saved []gitrepo.File) {

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -25,6 +26,8 @@ type ExportedTree struct {
 	PartialEnd uint64
 	// Writers are the unfinished imports that have saved since the tree became partial, in the order of their first changes.
 	Writers []Attempt
+	// IsExpired means that the changes of Unfinished were collected. Writers then has every unfinished import, and no path is known.
+	IsExpired bool
 	// writtenPositions maps each path of their changes to the newest one.
 	writtenPositions map[string]uint64
 	// hasOtherChanges means that agents have saved since the oldest unfinished import began.
@@ -38,6 +41,22 @@ func LoadExportedTree(ctx context.Context, store *client.Client, imports Lineage
 	unfinished := imports.ListUnfinished()
 	if err != nil || len(unfinished) == 0 || unfinished[0].Position >= position {
 		return tree, err
+	}
+	retention, err := store.GetRetention(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isExpired := func(attempt Attempt) bool {
+		return cmp.Or(retention.CheckTree(attempt.Position), retention.CheckChange(attempt.Position+1)) != nil
+	}
+	if slices.ContainsFunc(unfinished, isExpired) {
+		unfinished = slices.DeleteFunc(unfinished, func(attempt Attempt) bool { return attempt.IsRolledBack })
+	}
+	if len(unfinished) == 0 || unfinished[0].Position >= position {
+		return tree, nil
+	} else if isExpired(unfinished[0]) {
+		tree.IsExpired, tree.Unfinished, tree.Writers = true, &unfinished[0], unfinished
+		return tree, nil
 	}
 	otherFiles := map[string]bool{}
 	for published, err := range store.ListHistory(ctx, client.HistoryFilter{From: unfinished[0].Position + 1, To: position}) {
@@ -90,8 +109,8 @@ func (t *ExportedTree) addWriter(attempts []Attempt, published *client.Published
 	}
 }
 
-// IsPartial reports whether a change of an unfinished import remains.
-func (t *ExportedTree) IsPartial() bool { return len(t.Restored)+len(t.Edited) > 0 }
+// IsPartial reports whether a change of an unfinished import may remain.
+func (t *ExportedTree) IsPartial() bool { return len(t.Restored)+len(t.Edited) > 0 || t.IsExpired }
 
 func (t *ExportedTree) undoChange(ctx context.Context, store *client.Client, published *client.PublishedChange) error {
 	var files []gitrepo.File

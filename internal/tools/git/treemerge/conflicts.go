@@ -89,15 +89,13 @@ func (w *Workspace) listRenameCollisions(
 	if len(isCollision) == 0 {
 		return nil, nil
 	}
-	for side, tree := range map[Side]string{Ours: merge.Ours, Theirs: merge.Theirs} {
+	for _, tree := range []string{merge.Ours, merge.Theirs} {
 		newPaths, err := w.FindRenames(ctx, merge.Base, tree)
 		if err != nil {
 			return nil, err
 		}
 		for oldPath, newPath := range newPaths {
-			if isCollision[newPath] && side == merge.Winner { // git has carried the other side's edits to newPath
-				collisions = append(collisions, Conflict{RenameCollision, []string{oldPath}})
-			} else if isCollision[newPath] {
+			if isCollision[newPath] {
 				collisions = append(collisions, Conflict{RenameCollision, []string{oldPath, newPath}})
 			}
 		}
@@ -108,7 +106,7 @@ func (w *Workspace) listRenameCollisions(
 // resolveConflicts merges a regular file whose only conflict is in its content by hunks, and leaves a file where git has
 // moved it with its directory. Every path of any other conflict gets the winner's state.
 func (w *Workspace) resolveConflicts(ctx context.Context, merge Merge, result Result, stages map[string]stageFiles) (string, error) {
-	isContent, isBinary, isStructural := map[string]bool{}, map[string]bool{}, map[string]bool{}
+	isContent, isWhole, isStructural := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	var moves []Conflict
 	for _, conflict := range result.Conflicts {
 		for _, path := range conflict.Paths {
@@ -118,7 +116,9 @@ func (w *Workspace) resolveConflicts(ctx context.Context, merge Merge, result Re
 			case contentConflict:
 				isContent[path] = true
 			case "binary":
-				isBinary[path] = true
+				isWhole[path] = true
+			case RenameCollision: // the winner's stage of the new path has the edits that its own rename carried
+				isStructural[conflict.Paths[0]], isWhole[conflict.Paths[1]] = true, true
 			default:
 				isStructural[path] = true
 			}
@@ -142,7 +142,7 @@ func (w *Workspace) resolveConflicts(ctx context.Context, merge Merge, result Re
 		file, versions := winnerFiles[path], stages[path]
 		if !isStructural[path] && versions[Ours].Mode != 0 && versions[Theirs].Mode != 0 {
 			file = versions[merge.Winner]
-			if !isBinary[path] && IsRegular(versions[Ours].Mode) && IsRegular(versions[Theirs].Mode) {
+			if !isWhole[path] && IsRegular(versions[Ours].Mode) && IsRegular(versions[Theirs].Mode) {
 				blobID, err := w.mergeBlobs(ctx, versions, merge.Winner)
 				if err != nil {
 					return "", err

@@ -12,12 +12,16 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 )
 
 // fast-import can only create commits on a ref.
 const commitHeader = "commit refs/scratch\nmark :%d\ncommitter cutlog <cutlog@localhost> 0 +0000\ndata 0\n"
+
+const directoryPrefix = "cutlog-merge-"
 
 // Workspace is a temporary repository that borrows the objects of a source repository. It has none of the user's
 // configuration, so no merge driver or hook runs, and it never fetches by itself. It is not safe for concurrent use.
@@ -29,11 +33,14 @@ type Workspace struct {
 	// promisorRemotes supply the objects that a partial clone lacks.
 	promisorRemotes []string
 	directory       string
+	// lock is held on directory from before the repository exists.
+	lock *os.File
 }
 
 // OpenWorkspace returns a workspace that the caller must close.
 func OpenWorkspace(ctx context.Context, source *gitrepo.Repository, format gitformat.ObjectFormat) (*Workspace, error) {
-	directory, err := os.MkdirTemp("", "cutlog-merge-")
+	removeAbandonedWorkspaces()
+	directory, err := os.MkdirTemp("", directoryPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +58,36 @@ func OpenWorkspace(ctx context.Context, source *gitrepo.Repository, format gitfo
 	return workspace, nil
 }
 
-func (w *Workspace) initRepository(ctx context.Context) error {
+// lockDirectory takes a lock that ends when the file is closed, or with the process.
+func lockDirectory(directory string) (*os.File, error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// removeAbandonedWorkspaces deletes what killed processes have left. A failure only leaves it to the next call.
+func removeAbandonedWorkspaces() {
+	entries, _ := os.ReadDir(os.TempDir())
+	for _, entry := range entries {
+		directory := filepath.Join(os.TempDir(), entry.Name())
+		if !entry.IsDir() || !strings.HasPrefix(entry.Name(), directoryPrefix) || !gitrepo.IsExistingPath(directory, ".git") {
+			continue
+		}
+		if lock, err := lockDirectory(directory); err == nil {
+			(&Workspace{directory: directory, lock: lock}).Close()
+		}
+	}
+}
+
+func (w *Workspace) initRepository(ctx context.Context) (err error) {
+	if w.lock, err = lockDirectory(w.directory); err != nil {
+		return err
+	}
 	formatName := map[gitformat.ObjectFormat]string{gitformat.SHA1: "sha1", gitformat.SHA256: "sha256"}[w.Format]
 	_, initErr := w.RunGit(ctx, "init", "--quiet", "--template=", "--object-format="+formatName)
 	objectsPath, objectsErr := w.source.GetPath(ctx, "objects")
@@ -80,6 +116,7 @@ func (w *Workspace) initRepository(ctx context.Context) error {
 // Close deletes the repository.
 func (w *Workspace) Close() {
 	_ = os.RemoveAll(w.directory) // it is in the temporary directory
+	w.lock.Close()
 }
 
 // writeObjects returns what fast-import prints for the commands of writeCommands.
