@@ -67,7 +67,7 @@ The first version then also sent `deleteall` when it skipped an unfinished impor
 | Import of a squash of all those saves | stopped after 20 s, for lack of disk space | 4.0 s |
 
 A file that agents save 10 times a second was imported in 0.3 s, and at 50 a second in 1.8 s. At 200 a second the import had not won after 15 s: each attempt starts about a dozen git processes.
-Merging that one file in memory would shorten the window, and is not built.
+After four lost attempts, the change is now rebased in memory.
 
 ## Size
 
@@ -79,3 +79,30 @@ and directories and `--replace` still need the history of each path to protect t
 Upstream renamed a directory, and a squash put an export's new file into it. Agents then reverted the file, and the import restored it under the new name, with exit code 0.
 No commit of upstream had the exported path, so the merge never selected it. If upstream adds a file, the paths that agents have deleted since an unmerged export are now selected too, and git reports the rename of a deleted file.
 That costs one listing of the differences since the oldest such export, which was not measured on a large store. No cheaper record names those paths.
+
+## Three ways to restore reverted lines
+
+**`merge=union`.** Git's driver keeps both sides of a conflicting hunk whole, so a line that one side removed returns if the other side added a neighbour. Making such a hunk a conflict would refuse what union files exist to avoid.
+The facts decide it: the lines that either side removed are dropped from all three texts, and git unites the insertions. `sync` and rebases had the same fault, and share the function.
+
+**A rename onto the other side's new path.** Git reports an add/add conflict in the new path alone, so the side that lost the path also lost the old file. The old path is now a part of the conflict.
+
+**Exports of the released binary.** They have no record, and the store does not know the position of its upgrade.
+
+| Option | Verdict |
+| --- | --- |
+| Treat each old position as an export | Not built: one merge by git for each change of a night. |
+| Check every version, in every import | Not built: a patch would stop being upstream's own, and it needs history that `gc` removes. |
+| **Check every version in memory, in the first import after the upgrade** | Chosen. It only refuses. The settlement record shows that this import has happened. |
+
+## Collected exports
+
+`gc` keeps no export's tree, but its commit has the same files, so an import now prefers the commit. The hard case is a squash whose branch is gone, imported from a fresh clone.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore such an export | A late squash would undo a revert silently. |
+| Refuse while one exists | Every squashed export becomes one, so the nightly cycle would stop for good. |
+| **Record the position through which upstream has taken the exports** | Chosen. Exports are cumulative, so one number serves. For the others, only a file whose version is older than the export may change. |
+
+Every import and revert after a `gc` first failed with `sequence_expired`, because both wait for the outcome of their agent's last change.

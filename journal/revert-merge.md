@@ -44,7 +44,9 @@ A first draft ignored a trailer for each file that was again as the change left 
 That test alone was too narrow: after someone reverted the revert, one unrelated edit of any file made the next revert exit 0 and save nothing, even with `--force`.
 So a trailer is also dropped for a file if the edits since the revert share a hunk with that revert's inverse. Both diffs have the same base, so repeated lines cannot shift them apart.
 Comparing only the current file fails twice: the reverted agent may have made the edit again, and a revert of an older change may undo the hunk. Only other changes count, and the hunk must remain after the pending steps.
-If only some files qualify, the later change may be a move of the restored text, so that is the conflict `reapplied`. A hunk that came back and was then edited is not recognized: it looks like an edit of the restored lines.
+If only some files qualify, the later change may be a move of the restored text, so that is the conflict `reapplied`.
+Comparing only the ends of each interval between reverts missed a hunk that came back and was then edited. Each version in the file's history is now compared, hunk by hunk, at the price of one query for each file that has changed since its revert.
+A change that brings back only some lines of a hunk is the conflict `reapplied`: a line such as `}` proves too little to revert again unasked.
 
 ## Conflicts
 

@@ -45,7 +45,7 @@ func TestImportTakesACollectedExportFromItsCommit(t *testing.T) {
 	expected := tree{"a": "upstream\n" + text, "new": "upstream\n" + other, "b": "1", "c": "1"}
 	f.requireTreeAfterImport("", expected)
 
-	require.Contains(t, f.runCommand(0, "export . --branch night --every 1"), "--every made no commits before")
+	f.runCommand(0, "export . --branch night")
 	f.mergeBranch("night")
 	require.Equal(t, expected, gittest.ReadTree(t, f.repository))
 }
@@ -91,6 +91,7 @@ func TestExportContinuesABranchWhosePositionsWereCollected(t *testing.T) {
 	f.mergeBranch("night")
 	require.Equal(t, tree{"a": "1", "b": "2", "d": "1"}, gittest.ReadTree(t, f.repository))
 
+	require.Contains(t, f.runCommand(0, "export . --branch every --every 1"), "--every made no commits before position 5")
 	refusal := f.runCommand(1, "export . --branch other --at 2")
 	f.runCommand(0, "export . --branch other "+advisedFlagsPattern.FindStringSubmatch(refusal)[1])
 	f.requireRefusal(1, "revert 4", "only a change after position 5")
@@ -127,7 +128,7 @@ func TestDirectoryImportAfterACollectionRestoresNoDeletedFile(t *testing.T) {
 func TestInterruptedImportEndsAfterACollection(t *testing.T) {
 	for name, replaces := range map[string]bool{"merge": false, "replacement": true} {
 		t.Run(name, func(t *testing.T) {
-			f := startArchivedGitFixture(t, tree{"a": "1", "b": "1"})
+			f := startArchivedGitFixture(t, tree{"a": "1", "b": "deleted"})
 			f.commitEdits(tree{"a": "2", "b": absent})
 			require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: replaces}))
 			f.SaveFiles("agent", tree{"c": "1"})

@@ -26,6 +26,7 @@ var (
 
 const (
 	mergeModelSteps = 70
+	attributesPath  = ".gitattributes"
 	// maxRefusedShare bounds the imports that end in a conflict. A third of the edits is near the previous one, of either side.
 	maxRefusedShare = 0.3
 )
@@ -106,11 +107,16 @@ func startMergeModel(t *testing.T, seed uint64) *mergeModel {
 	for index := range 9 {
 		files[fmt.Sprintf("d%d/%s", index%3, m.generateName("file"))] = m.generateFile()
 	}
+	if seed%4 == 1 {
+		files[attributesPath] = "* merge=union\n"
+	}
 	if m.collects = seed%4 == 2; m.collects {
 		m.gitFixture = startArchivedGitFixture(t, files)
 	} else {
 		m.gitFixture = startGitFixture(t, files)
 	}
+	// Git's own union driver restores lines, which the model would take for upstream's decision.
+	gittest.WriteFile(t, m.repository, ".git/info/attributes", "* merge=text\n")
 	m.bases = []string{m.runGit("rev-parse", "main")}
 	m.applyHistory(false)
 	return m
@@ -135,7 +141,7 @@ func (m *mergeModel) generateFile() (content string) {
 
 // generateEdit inserts, replaces or removes a line, or creates, deletes or renames a file, or renames a directory.
 func (m *mergeModel) generateEdit(files tree) tree {
-	paths := slices.Sorted(maps.Keys(files))
+	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(filePath string) bool { return filePath == attributesPath })
 	if len(paths) < 4 {
 		return tree{"d0/" + m.generateName("file"): m.generateFile()}
 	}
@@ -283,7 +289,10 @@ func (m *mergeModel) runExport() {
 		branch = m.branches[len(m.branches)-1]
 	}
 	output, exitCode := m.tryCommand("cutlog export . --branch " + branch + []string{"", "", " --every 1"}[m.random.IntN(3)])
-	if exitCode != 0 {
+	if strings.Contains(output, "whose history was collected; run that import again") {
+		m.runImport()
+		return
+	} else if exitCode != 0 {
 		require.Contains(m.T, output, "not recorded as complete")
 		output, exitCode = m.tryCommand("cutlog export . --branch " + branch + " " + advisedFlagsPattern.FindStringSubmatch(output)[1])
 	}

@@ -44,8 +44,8 @@ func createUpstream(t *testing.T, commitCount int) *upstream {
 	}
 	objects := gittest.RunGit(t, source, "rev-parse", "--path-format=absolute", "--git-path", "objects")
 	gittest.WriteFile(t, u.directory, filepath.Join(".git", "objects", "info", "alternates"), objects+"\n")
-	trees := strings.Fields(gittest.RunGit(t, source, "log", "--first-parent", "--reverse", "--format=%T", fmt.Sprint("-", commitCount+1), tip))
-	for index, tree := range trees {
+	trees := gittest.RunGit(t, source, "log", "--first-parent", "--reverse", "--format=%T", fmt.Sprint("-", commitCount+1), tip)
+	for index, tree := range strings.Fields(trees) {
 		arguments := []string{"commit-tree", "-m", fmt.Sprint("Commit ", index), tree}
 		if index > 0 {
 			arguments = append(arguments, "-p", u.commits[index-1])
@@ -82,9 +82,10 @@ func (u *upstream) advance(count int) {
 
 // listSharedPaths returns up to count text files that upstream edits, but never in their first stableLineCount lines.
 func (u *upstream) listSharedPaths(count int) (paths []string) {
-	for path := range strings.SplitSeq(u.runGit("diff", "-z", "--name-only", "--diff-filter=M", u.commits[0], u.commits[len(u.commits)-1]), "\x00") {
+	last := u.commits[len(u.commits)-1]
+	for path := range strings.SplitSeq(u.runGit("diff", "-z", "--name-only", "--diff-filter=M", u.commits[0], last), "\x00") {
 		var starts []string
-		for _, commit := range append(strings.Fields(u.runGit("rev-list", u.commits[len(u.commits)-1], "--", path)), u.commits[0]) {
+		for _, commit := range append(strings.Fields(u.runGit("rev-list", last, "--", path)), u.commits[0]) {
 			content, _ := gittest.NewGitCommand(u.directory, "show", commit+":"+path).Output() // a deleted file has no lines
 			lines := strings.SplitAfterN(string(content), "\n", stableLineCount+1)
 			if len(lines) <= stableLineCount || strings.Contains(string(content), "\x00") {

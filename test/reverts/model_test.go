@@ -1,6 +1,7 @@
 package reverts
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -193,7 +194,8 @@ func (m *model) checkRevert(since string, statistics *modelStatistics) {
 		m.checkRemedies(reasons, remedies)
 		return
 	}
-	switch m.random.IntN(4) {
+	choice := m.random.IntN(4)
+	switch choice {
 	case 0:
 		if !m.revertAcrossSaves(since) {
 			return
@@ -217,6 +219,28 @@ func (m *model) checkRevert(since string, statistics *modelStatistics) {
 	}
 	m.requireExpectedLines(nil)
 	require.Empty(m.T, m.runWithReport(0, arguments...).Positions)
+	if choice > 1 {
+		m.checkReapplication(arguments)
+	}
+}
+
+// checkReapplication lets another agent undo the revert, and then edit. The next revert must refuse, or hold the rule again.
+func (m *model) checkReapplication(arguments []string) {
+	edits := maps.Clone(m.files)
+	for path := range m.readFiles() {
+		edits[path] = cmp.Or(edits[path], absent)
+	}
+	m.saveFiles("other", edits)
+	for range 4 {
+		for _, edits := range m.generateChanges() {
+			m.saveChange("other", edits)
+		}
+	}
+	if m.Invoke(testcluster.Invocation{Arguments: arguments}).ExitCode == 0 {
+		m.requireExpectedLines(nil)
+	} else {
+		m.requireRefusal(arguments...)
+	}
 }
 
 // requireExpectedLines holds the rule: each file has lost exactly the reverted agent's lines, and regained exactly those that it removed.

@@ -21,5 +21,7 @@ func GetResult(published *client.PublishedChange, operation client.PublishedOper
 	if operation.Kind != client.KindPut {
 		return client.Entry{Path: operation.Path}
 	}
-	return client.Entry{Path: operation.Path, Version: published.Position, Mode: operation.Mode, Size: operation.Size, SHA256: operation.SHA256}
+	return client.Entry{
+		Path: operation.Path, Version: published.Position, Mode: operation.Mode, Size: operation.Size, SHA256: operation.SHA256,
+	}
 }

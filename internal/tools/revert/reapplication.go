@@ -103,7 +103,8 @@ func (p *Plan) listLaterVersions(ctx context.Context, file *File, earlier record
 		return nil, nil, nil
 	}
 	effective, mode, count := listEffectiveRecords(file.records), earlier.after.Mode, 0
-	for published, err := range p.store.ListHistory(ctx, client.HistoryFilter{From: earlier.position + 1, To: p.tree.Position(), Path: file.Path}) {
+	filter := client.HistoryFilter{From: earlier.position + 1, To: p.tree.Position(), Path: file.Path}
+	for published, err := range p.store.ListHistory(ctx, filter) {
 		if err != nil {
 			return nil, nil, err
 		}

@@ -111,7 +111,8 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 		return nil, err
 	}
 	if err := run.retention.CheckTree(options.Position); err != nil {
-		return nil, fmt.Errorf("%w; to export the next tree that remains, repeat the export with --at %d", err, run.retention.FindTree(options.Position))
+		return nil, fmt.Errorf("%w; to export the next tree that remains, repeat the export with --at %d",
+			err, run.retention.FindTree(options.Position))
 	}
 	if run.lineage, err = run.loadLineage(ctx); err != nil {
 		return nil, err

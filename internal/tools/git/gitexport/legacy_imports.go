@@ -53,7 +53,8 @@ func (r *exportRun) checkLegacyImports(ctx context.Context) error {
 func (r *exportRun) readSearchCache(ctx context.Context, cachePath string) (position uint64, _ error) {
 	var historyHash string
 	cached, _ := os.ReadFile(cachePath)
-	if fieldCount, _ := fmt.Sscan(string(cached), &position, &historyHash); fieldCount != 2 || position > r.options.Position || !r.hasTree(position) {
+	fieldCount, _ := fmt.Sscan(string(cached), &position, &historyHash)
+	if fieldCount != 2 || position > r.options.Position || !r.hasTree(position) {
 		return 0, nil
 	}
 	head, err := r.store.NewSnapshot(position).GetHead(ctx)

@@ -67,7 +67,7 @@ func (r *exportRun) loadImportedModes(ctx context.Context, position uint64) (imp
 // readCommittedModes replaces a path list that was collected.
 func (r *exportRun) readCommittedModes(ctx context.Context, commit string) (map[string]string, error) {
 	if resolved, err := r.ResolveCommit(ctx, commit); err != nil || resolved == "" {
-		r.addWarning("files with an obsolete mode get the usual one, because their list was collected, and the repository lacks commit %s", commit)
+		r.addWarning("obsolete modes become the usual ones, because their list was collected, and the repository lacks commit %s", commit)
 		return nil, err
 	}
 	return gitrepo.Tree{Repository: r.Repository, ID: commit}.ListNonstandardModes(ctx)

@@ -66,7 +66,7 @@ type changeOrigin struct {
 func (h *editHistory) findOrigin(ctx context.Context, position uint64) (changeOrigin, error) {
 	cached, _ := h.origins.Load(position)
 	origin, isCached := cached.(changeOrigin)
-	if isCached || h.retention.CheckChange(position) != nil {
+	if isCached || position < h.retention.Oldest {
 		return origin, nil
 	}
 	containsChange := func(attempt lineage.Attempt) bool { return attempt.ContainsChange(position) }

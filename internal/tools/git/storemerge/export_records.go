@@ -130,7 +130,8 @@ func (b *Bases) GetSettlement() (position uint64, isNew bool) {
 	exports := slices.Concat(b.exports, b.expiredExports)
 	for _, listed := range exports {
 		// A position that needed no commit has the changes of an earlier one.
-		if listed.commit != "" && slices.ContainsFunc(exports, func(other export) bool { return other.commit == listed.commit && other.position <= taken }) {
+		isTaken := func(other export) bool { return other.commit == listed.commit && other.position <= taken }
+		if listed.commit != "" && slices.ContainsFunc(exports, isTaken) {
 			position = max(position, listed.position)
 		}
 	}

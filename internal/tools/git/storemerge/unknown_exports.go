@@ -145,7 +145,8 @@ type pastVersion struct {
 	position uint64
 }
 
-// loadVersions returns the versions of each changed path after position since, and the last one of each file that agents created and deleted.
+// loadVersions returns the versions of each changed path after position since, and the last one
+// of each file that agents created and deleted.
 func (c unknownExportCheck) loadVersions(ctx context.Context, since uint64) (map[string][]pastVersion, map[string]client.Entry, error) {
 	versions, created, deleted := map[string][]pastVersion{}, map[string]client.Entry{}, map[string]client.Entry{}
 	for published, err := range c.merger.store.ListHistory(ctx, client.HistoryFilter{From: since + 1, To: c.snapshot.Position()}) {
@@ -197,7 +198,8 @@ func (c unknownExportCheck) checkVersions(ctx context.Context, reader gitrepo.Co
 		if err != nil {
 			return err
 		}
-		if slices.Max(filemerge.FindRepeatedEdits(sides[0], filemerge.File{Mode: file.Mode, Content: file.Content}, sides[1])) != filemerge.NotRepeated {
+		past := filemerge.File{Mode: file.Mode, Content: file.Content}
+		if slices.Max(filemerge.FindRepeatedEdits(sides[0], past, sides[1])) != filemerge.NotRepeated {
 			c.addRestoredVersion(path, file.Version)
 		}
 		c.merger.markProgress()
