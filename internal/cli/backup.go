@@ -14,7 +14,7 @@ func init() { registerCommand(groupRun, newBackupCommand) }
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "backup", Short: "Keep the head as a restore point in the archive", Args: refuseArguments, Hidden: true,
+		Use: "backup", Short: "Keep the head as a restore point in the archive", Args: refuseArguments,
 		Long: "Wait until a checkpoint covers the head and the archive has all its objects, and print its position.\n" +
 			"It stays a restore point for 7 days. The command fails while an object is known to be missing or corrupt.",
 		Example: "  cutlog backup\n  cutlog backup --verify\n  cutlog backup --list --archive s3://bucket/prefix",

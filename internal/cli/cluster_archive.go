@@ -12,7 +12,7 @@ import (
 
 func newClusterSetArchiveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set-archive URL", Short: "Give a running cluster an archive", Args: cobra.ExactArgs(1), Hidden: true,
+		Use: "set-archive URL", Short: "Give a running cluster an archive", Args: cobra.ExactArgs(1),
 		Long: "The URL is file:///PATH, on a file system that all hosts share, or s3://BUCKET/PREFIX[?endpoint=URL&region=REGION].\n" +
 			"It can be corrected until the first checkpoint. The nodes use their own credentials.",
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/platform/bucket"
-	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -27,13 +26,9 @@ func generateContent(index int) []byte {
 func TestFullDisksKeepTheLastCopyOfALostObject(t *testing.T) {
 	t.Parallel()
 	var refusesUploads atomic.Bool
-	address := (&buckettest.S3{Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
-		isRefused := refusesUploads.Load() && request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/packs/")
-		if isRefused {
-			http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
-		}
-		return isRefused
-	}}).Start(t)
+	address := startRefusingS3(t, func(request *http.Request) bool {
+		return refusesUploads.Load() && request.Method == http.MethodPut && strings.Contains(request.URL.Path, "/packs/")
+	})
 	f := &fixture{t: t, Cluster: testcluster.Start(t, "--archive", address, "--sequencers", "1", "--disk-limit", "64MiB")}
 	ctx := testcluster.NewContext(t)
 	agent, err := f.Dial().OpenAgent(ctx, "agent")

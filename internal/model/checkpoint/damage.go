@@ -12,6 +12,8 @@ type Damage struct {
 	Description string
 	// IsPermanent means that no node has the data of a rebuild.
 	IsPermanent bool
+	// IsCopyPending is set by a restore, until the leader has seen that the archive no longer needs the source. Nothing is checked meanwhile.
+	IsCopyPending bool
 	// Points has the numbers of the damaged restore points, and of the last checkpoint if that is damaged.
 	Points []uint64
 	// CorruptFiles have their sizes in a listing, so a new leader would not find them before it has read everything.
@@ -22,6 +24,7 @@ type Damage struct {
 func (d *Damage) Code(c *codec.Coder) {
 	c.String(&d.Description)
 	c.Bool(&d.IsPermanent)
+	c.Bool(&d.IsCopyPending)
 	codec.Slice(c, &d.Points, codec.Uint)
 	codec.Values(c, &d.CorruptFiles)
 }
@@ -35,4 +38,6 @@ func (d *Damage) AffectsCheckpoint(number uint64) bool {
 }
 
 // HoldsTrimming reports whether a node's data may be the last copy of a lost object.
-func (d *Damage) HoldsTrimming() bool { return d.AffectsLastCheckpoint() && !d.IsPermanent }
+func (d *Damage) HoldsTrimming() bool {
+	return d.IsCopyPending || d.AffectsLastCheckpoint() && !d.IsPermanent
+}

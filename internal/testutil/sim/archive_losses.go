@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -70,4 +72,20 @@ func (s *simulation) checkBackupPoint(goal, position uint64, start time.Duration
 		}
 	}
 	return errors.New("no whole restore point covers it")
+}
+
+// pinCheckpoint is a restore by reference of the last checkpoint, which races with the deletions.
+func pinCheckpoint(s *simulation) func() {
+	pinned, owner := s.checkpoints.marked.Checkpoint, fmt.Sprint("restore", s.eventCount)
+	store, isReleased := s.checkpoints.getStore(), false
+	s.schedule(s.drawDuration(time.Millisecond, 500*time.Millisecond), func() {
+		if pinned.Number != 0 && !isReleased && store.CreatePin(context.Background(), owner, pinned) == nil {
+			s.points.pins[owner] = pinned.Number
+		}
+	})
+	return func() {
+		isReleased = true
+		delete(s.points.pins, owner)
+		panicOnError(store.DeletePins(context.Background(), owner, checkpoint.Checkpoint{}))
+	}
 }

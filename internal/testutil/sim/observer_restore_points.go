@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ type pointObserver struct {
 	marker     checkpoint.Marker
 	// graceEnds has, in ascending order, the checkpoints that are no longer restorable.
 	graceEnds []graceEnd
+	// pins has the checkpoint of each owner.
+	pins map[string]uint64
 }
 
 type graceEnd struct {
@@ -50,5 +53,5 @@ func (o *pointObserver) listRequired() (numbers []uint64) {
 	for _, point := range o.marker.ListRestorable() {
 		numbers = append(numbers, point.Number)
 	}
-	return numbers
+	return append(numbers, slices.Sorted(maps.Values(o.pins))...)
 }

@@ -49,14 +49,15 @@ type Archiver struct {
 	coveredAt time.Duration
 	retry     retryState
 
-	sweeper   sweeper
-	scrubber  scrubber
-	rebuilder rebuilder
+	sweeper     sweeper
+	scrubber    scrubber
+	rebuilder   rebuilder
+	restoreCopy restoreCopy
 }
 
 func newArchiver(c *Controller) *Archiver {
 	a := &Archiver{Term: c.Term, checkpoints: c, url: c.State.View.ArchiveURL, catalog: new(checkpoint.Catalog), coveredAt: c.Now}
-	a.sweeper.archiver, a.scrubber.archiver, a.rebuilder.archiver = a, a, a
+	a.sweeper.archiver, a.scrubber.archiver, a.rebuilder.archiver, a.restoreCopy.archiver = a, a, a, a
 	return a
 }
 
@@ -89,8 +90,11 @@ func (a *Archiver) tick() {
 		a.verifyArchive()
 	}
 	a.advanceAttempt()
-	// A check of the archive would take the objects that a concurrent deletion removes for lost.
-	if a.marked.Number != 0 && !a.sweeper.isRunning && !a.scrubber.isChecking {
+	switch {
+	case a.marked.Number == 0:
+	case a.State.Damage.IsCopyPending:
+		a.restoreCopy.tick()
+	case !a.sweeper.isRunning && !a.scrubber.isChecking: // a check would take what a concurrent deletion removes for lost
 		if a.sweeper.tick(); !a.sweeper.isRunning {
 			a.scrubber.startCheck()
 		}

@@ -30,6 +30,8 @@ func (a *Archiver) PollBackup(requestedGoal uint64) *protocol.Progress {
 	case !found:
 		a.backupGoal = max(a.backupGoal, goal)
 		progress.WaitsFor = a.DescribeCheckpointWait()
+	case a.State.Damage.IsCopyPending:
+		progress.WaitsFor = a.describeRestoreWait()
 	case a.scrubber.checkedNumber < backup.Number:
 		a.scrubber.backupNumber = max(a.scrubber.backupNumber, backup.Number)
 		progress.WaitsFor = a.scrubber.describeWait("the check that the archive has every object")

@@ -60,6 +60,8 @@ func (a *Archiver) DescribeCollectionWait(generation uint64) string {
 		return a.FormatNodeNames(unpurged) + " to delete expired data"
 	case a.sweeper.purgedGeneration >= purgeGeneration:
 		return ""
+	case a.State.Damage.IsCopyPending:
+		return a.describeRestoreWait()
 	case a.sweeper.retry.failure != "":
 		return "a retry, because " + a.sweeper.retry.failure
 	}

@@ -210,6 +210,8 @@ func (a *Archiver) PollScrub(goal uint64) *protocol.Progress {
 	case !a.State.HasCheckpoint() || s.checkedID >= goal:
 	case a.marked.Number == 0:
 		progress.WaitsFor = a.DescribeCheckpointWait()
+	case a.State.Damage.IsCopyPending:
+		progress.WaitsFor = a.describeRestoreWait()
 	case pass != nil && pass.id >= goal:
 		progress.WaitsFor = s.describeWait(fmt.Sprintf("the read of every object: %d of %d MiB", pass.readBytes>>20, pass.totalBytes>>20))
 	default:

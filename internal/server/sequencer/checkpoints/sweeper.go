@@ -2,6 +2,7 @@ package checkpoints
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/civet-labs/cutlog/internal/server/archive"
 )
@@ -30,7 +31,18 @@ func (s *sweeper) tick() {
 	}
 	s.isRunning = true
 	run := func(ctx context.Context, store archive.Store) error {
-		return store.DeleteOrphans(ctx, points.Horizon, marker.ListProtected()...)
+		pins, err := store.ListPins(ctx)
+		if err != nil {
+			return err
+		}
+		protected := marker.ListProtected()
+		for _, pin := range pins {
+			if protected = append(protected, pin.Checkpoint); pin.CollectedGeneration < points.PurgeGeneration {
+				return fmt.Errorf("a restore still copies position %d, which has purged content; if it was abandoned, delete the object %s",
+					pin.Head.Position, pin.Key)
+			}
+		}
+		return store.DeleteOrphans(ctx, points.Horizon, protected...)
 	}
 	a.checkpoints.startTask(run, func(err error) {
 		switch s.isRunning = false; {

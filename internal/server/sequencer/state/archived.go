@@ -72,6 +72,7 @@ func (a *Archived) MakeRows(view *cluster.View, restored checkpoint.Checkpoint) 
 	addRow([]byte{prefixCheckpoint}, &CheckpointState{
 		LastAttempt: restored.Number, Committed: Coverage{Marker: checkpoint.NewRestoredMarker(restored), LastSegment: a.LastSegment},
 		TrimmedCut: a.LastCut, TrimmedPosition: a.LastPosition, TrimmedCheckpoint: restored.Number,
+		Damage: checkpoint.Damage{IsCopyPending: true},
 	})
 	addRow([]byte{prefixEvictions}, &a.EvictionCounters)
 	for _, tag := range a.Tags {
