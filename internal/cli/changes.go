@@ -53,7 +53,7 @@ func newChangesCommand() *cobra.Command {
 			printPatch := func(edit checkout.LocalChange, text []byte) error {
 				return printLocalPatch(command, edit, text, *flags.asJSON)
 			}
-			return checkout.VisitPatches(command.Context(), store, local.GetDirectory(), changes.Files, printPatch)
+			return checkout.AdviseSync(checkout.VisitPatches(command.Context(), store, local.GetDirectory(), changes.Files, printPatch))
 		}
 		for _, edit := range changes.Files {
 			if err := printLocalChange(command, edit, *flags.asJSON); err != nil {

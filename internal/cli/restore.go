@@ -39,7 +39,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		defer store.Close()
 		result, err := local.Restore(command.Context(), store, paths)
-		if err := releaseCheckout(local, err); err != nil {
+		if err := releaseCheckout(local, checkout.AdviseSync(err)); err != nil {
 			return err
 		}
 		return printRestoreResult(command, result, *flags.asJSON)

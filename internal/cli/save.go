@@ -61,7 +61,7 @@ func newSaveCommand() *cobra.Command {
 		}
 		defer store.Close()
 		result, err := flags.saveCheckout(local, store, options, *rebases)
-		if err := releaseCheckout(local, err); err != nil {
+		if err := releaseCheckout(local, checkout.AdviseSync(err)); err != nil {
 			return err
 		}
 		if result.Synced == nil {

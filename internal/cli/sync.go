@@ -132,7 +132,7 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 		err = apierror.New(apierror.UndecodableContent,
 			"files that do not decode were not written (%d); every other file is up to date", len(result.Undecodable))
 	}
-	if len(result.Conflicts)+len(result.Preserved) == 0 {
+	if len(result.Conflicts)+len(result.Preserved)+len(result.Renamed) == 0 {
 		return err
 	}
 	if err == nil {

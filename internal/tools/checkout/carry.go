@@ -3,6 +3,7 @@ package checkout
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -40,13 +41,26 @@ func (r *syncRun) carryEdits(ctx context.Context, sources []*update, renames map
 	if err := r.applyBatch(ctx, creations); err != nil {
 		return err
 	}
+	var carriedRenames []Rename
 	for _, created := range creations {
 		carried := created.carried
 		local, err := inspectPath(cursor, created.target.Path, &record{})
 		if err == nil && created.blockReason == "" && local.fileState == (fileState{carried.merged.Mode, sha256.Sum256(carried.merged.Content)}) {
 			deletions = append(deletions, update{target: client.Entry{Path: carried.sourcePath}, carried: carried})
-			r.result.Renamed = append(r.result.Renamed, Rename{carried.sourcePath, created.target.Path})
+			carriedRenames = append(carriedRenames, Rename{carried.sourcePath, created.target.Path})
 		}
+	}
+	if len(deletions) == 0 {
+		return nil
+	}
+	err := r.updateState(func(state *transaction) (err error) {
+		for _, rename := range carriedRenames {
+			err = errors.Join(err, state.addUnreportedRename(rename))
+		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	slices.SortFunc(deletions, compareUpdates)
 	return r.applyBatch(ctx, deletions)

@@ -184,11 +184,14 @@ func (c *Checkout) listUnreportedConflicts() (conflicts []Conflict, err error) {
 	return conflicts, err
 }
 
-// MarkReported stops later syncs from repeating result.Conflicts and result.Preserved.
+// MarkReported stops later syncs from repeating result.Conflicts, result.Renamed and result.Preserved.
 func (c *Checkout) MarkReported(result *SyncResult) error {
 	return errors.Join(c.displaced.MarkPreservedFilesReported(), c.updateState(func(state *transaction) (err error) {
 		for _, conflict := range result.Conflicts {
 			err = errors.Join(err, state.Bucket(unreportedBucket).Delete([]byte(conflict.Path)))
+		}
+		for _, rename := range result.Renamed {
+			err = errors.Join(err, state.Bucket(renamesBucket).Delete([]byte(rename.To)))
 		}
 		return err
 	}))

@@ -84,7 +84,7 @@ func (c *Checkout) WriteEdits(ctx context.Context, store *client.Client, edits [
 		return nil, fmt.Errorf("%q was not written, because %s", result.Blocked[0].Path, result.Blocked[0].Reason)
 	}
 	slices.Sort(result.RestoredPaths)
-	return nil, (&syncRun{Checkout: c}).pruneDirectories(result.RestoredPaths, nil)
+	return nil, c.pruneDirectories(result.RestoredPaths, nil)
 }
 
 func (c *Checkout) checkEdits(ctx context.Context, edits []Edit) (refusals []Omission, _ error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -49,7 +50,7 @@ func verifyHead(ctx context.Context, store *client.Client, expected client.Head)
 	if errors.Is(err, client.ErrPositionNotPublished) || err == nil && actual != expected {
 		return newHistoryError("this one has no position %d with history hash %s", expected.Position, expected.HistoryHash)
 	}
-	return err
+	return ignoreExpiry(err)
 }
 
 // verifyBases checks the history hashes, which cover the aligned bases, and then each unaligned base.
@@ -67,6 +68,10 @@ func (c *Checkout) verifyBases(ctx context.Context, store *client.Client) error 
 		return err
 	} else if head.Position < lastPosition {
 		return newHistoryError("this one ends at position %d, expected at least %d", head.Position, lastPosition)
+	}
+	// Without a history ID, an expired position shows nothing.
+	if _, err := store.NewSnapshot(synced.Position).GetHead(ctx); errors.Is(err, client.ErrPositionExpired) {
+		return fmt.Errorf("the checkout cannot be verified (%w); make a new checkout, and repeat your unsaved edits there", err)
 	}
 	if err := cmp.Or(verifyHead(ctx, store, synced), verifyHead(ctx, store, target)); err != nil {
 		return err

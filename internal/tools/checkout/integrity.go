@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
@@ -41,7 +42,7 @@ func computeStateChecksum(tx *bbolt.Tx) []byte {
 
 func (c *Checkout) verifyState(tx *bbolt.Tx) error {
 	for _, name := range allBuckets {
-		isNewInVersion4 := bytes.Equal(name, removedDirectoriesBucket) || bytes.Equal(name, storedDirectoriesBucket)
+		isNewInVersion4 := slices.ContainsFunc(bucketsSinceVersion4, func(added []byte) bool { return bytes.Equal(name, added) })
 		if tx.Bucket(name) == nil && (c.metadata.FormatVersion > 3 || !isNewInVersion4) {
 			return c.database.NewDamageError(fmt.Sprintf("bucket %s is missing", name))
 		}

@@ -41,10 +41,7 @@ func (t *transaction) isClaimed(path string) bool {
 
 // getDirectoryState returns "" for a directory that storedDirectoriesBucket lacks.
 func (t *transaction) getDirectoryState(directory string) string {
-	if bucket := t.Bucket(storedDirectoriesBucket); bucket != nil {
-		return string(bucket.Get([]byte(directory + "/")))
-	}
-	return ""
+	return string(t.Bucket(storedDirectoriesBucket).Get([]byte(directory + "/")))
 }
 
 func (t *transaction) hasLazyFiles(directory string) bool {

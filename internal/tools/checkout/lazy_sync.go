@@ -125,29 +125,17 @@ func (l *lazySync) processDifferences(ctx context.Context, process func(context.
 	if err != nil {
 		return err
 	}
-	var updates []update
-	err = l.viewState(func(state *transaction) error {
-		for path := range state.readBucket(recordsBucket) {
-			if _, isStored := survey.files[path]; !isStored {
-				survey.files[path] = client.Entry{Path: path}
+	updates, err := l.compareRecords("", func(yield func(client.Entry, error) bool) {
+		for _, path := range slices.Sorted(maps.Keys(survey.files)) {
+			if !yield(survey.files[path], nil) {
+				return
 			}
 		}
-		for path, target := range survey.files {
-			if base, err := state.getRecord(path); err != nil {
-				return err
-			} else if base.version != target.Version && state.Bucket(unalignedBucket).Get([]byte(path)) == nil {
-				updates = append(updates, update{target: target})
-			}
-		}
-		return nil
 	})
-	slices.SortFunc(updates, compareUpdates)
-	for batch := range slices.Chunk(updates, maxBatchPaths) {
-		if err == nil {
-			err = process(ctx, batch)
-		}
+	if err != nil {
+		return err
 	}
-	return err
+	return processInBatches(ctx, updates, process)
 }
 
 // findLazyDirectories maps each known directory that has a lazy file to whether the target lacks that directory.
@@ -164,25 +152,28 @@ func (l *lazySync) findLazyDirectories(ctx context.Context) (map[string]bool, er
 	return isRemoved, err
 }
 
-// prepareCommit prunes the directories that had only lazy files, and returns the lazy checkout's part of the sync's last transaction.
-func (l *lazySync) prepareCommit(ctx context.Context, run *syncRun) (func(*transaction) error, error) {
-	isRemoved, err := l.findLazyDirectories(ctx)
+// finishSync calls commit with the lazy checkout's part of the last transaction.
+// It then prunes the directories whose last lazy file has left, as the deletion of a local file would.
+func (l *lazySync) finishSync(ctx context.Context, commit func(func(*transaction) error) error) error {
+	survey, err := l.surveyTarget(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var innerPaths []string
-	for directory := range isRemoved {
-		if isRemoved[directory] {
-			innerPaths = append(innerPaths, directory+"/.")
+	err = commit(func(state *transaction) error {
+		previousStates := state.readBucket(storedDirectoriesBucket)
+		state.SyncTimes = state.SyncTimes.addSync(l.target.GetPosition())
+		err := errors.Join(state.clearBucket(storedDirectoriesBucket), state.classifyDirectories(survey.listings))
+		for key, value := range previousStates {
+			if value == directoryHasLazyFiles && !state.hasLazyFiles(strings.TrimSuffix(key, "/")) {
+				innerPaths = append(innerPaths, key+".")
+			}
 		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	slices.Sort(innerPaths)
-	if err := run.pruneDirectories(innerPaths, nil); err != nil {
-		return nil, err
-	}
-	survey, err := l.surveyTarget(ctx)
-	return func(state *transaction) error {
-		state.SyncTimes = state.SyncTimes.addSync(l.target.GetPosition())
-		return errors.Join(state.clearBucket(storedDirectoriesBucket), state.classifyDirectories(survey.listings))
-	}, err
+	return l.pruneDirectories(innerPaths, nil)
 }

@@ -61,10 +61,10 @@ func (r *syncRun) mergeVersions(
 		base.Content = targetContent
 	default:
 		var file client.File
-		file, err = r.store.NewSnapshot(u.base.version).ReadFile(ctx, basePath)
+		file, err = r.store.ReadVersion(ctx, basePath, u.base.version)
 		base.Content = file.Content
 	}
-	if apierror.IsUnreadable(err) || err == nil && local.content == nil {
+	if apierror.IsUnreadable(err) || isRemovedFromStore(err) || err == nil && local.content == nil {
 		u.conflict = ConflictUnmergeable
 		return merged, nil
 	}

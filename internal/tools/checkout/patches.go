@@ -71,7 +71,7 @@ func (r editReader) ReadEntries(ctx context.Context, entries iter.Seq[client.Ent
 
 func (r editReader) readEntry(ctx context.Context, entry client.Entry) (client.File, error) {
 	if entry.Version != 0 {
-		return r.NewSnapshot(entry.Version).ReadFile(ctx, entry.Path)
+		return r.ReadVersion(ctx, entry.Path, entry.Version)
 	}
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()

@@ -31,10 +31,12 @@ func (c *Checkout) ChangePrefixes(ctx context.Context, store *client.Client, add
 		return err
 	}
 	paths, err := listArrivingPaths(ctx, store.NewSnapshot(c.GetPosition()), previous, next)
-	if err != nil {
+	isExpired := errors.Is(err, client.ErrPositionExpired)
+	if err != nil && !isExpired {
 		return err
 	}
 	return c.updateState(func(state *transaction) (err error) {
+		state.ComparesRecords = isExpired
 		state.Prefixes, state.SyncTarget = encodePrefixes(next), new(state.Head)
 		cursor := state.records.Cursor()
 		for key, _ := cursor.First(); key != nil && len(removed) > 0; key, _ = cursor.Next() {

@@ -48,7 +48,7 @@ func (r *syncRun) runPreflight(ctx context.Context) (_ *preflight, err error) {
 	}
 	// At position 0 every record is unaligned, so the differences have no edit unless they are before the latest position.
 	if r.GetPosition() > 0 || r.isBeforeLatest() {
-		err = r.processDifferences(ctx, r.target.Position, func(ctx context.Context, batch []update) error {
+		err = r.processTargetDifferences(ctx, func(ctx context.Context, batch []update) error {
 			if p.batchCount++; p.batchCount == 1 {
 				p.firstBatch = slices.Clone(batch)
 			}
@@ -159,7 +159,13 @@ func (p *preflight) findWritableRenames(ctx context.Context, deletedBases map[st
 	for path, u := range p.editedFiles {
 		files = append(files, fileVersion{path, u.base.version})
 	}
-	renames, err := findRenames(ctx, p.store, files, p.target.Position)
+	renames, unknownPaths, err := findRenames(ctx, p.store, files, p.target.Position)
+	slices.Sort(unknownPaths)
+	for _, path := range unknownPaths {
+		if _, isDeleted := deletedBases[path]; isDeleted && !p.isBeforeLatest() {
+			p.blockDeletion(path, "you deleted it, and the store may have renamed it: the change that removed it there has expired")
+		}
+	}
 	prefixes, sourceCounts := p.GetSettings().Prefixes, map[string]int{}
 	for _, target := range renames {
 		sourceCounts[target.Path]++
@@ -193,9 +199,13 @@ func (p *preflight) checkDeletionCanFollow(path, newPath string, isWritable bool
 	if !isSelected(newPath, p.GetSettings().Prefixes) {
 		reason += fmt.Sprintf("; run `cutlog sync --add %s` to let it follow", gitformat.QuoteShellWord(":/"+newPath))
 	}
+	p.blockDeletion(path, reason)
+	return nil
+}
+
+func (p *preflight) blockDeletion(path, reason string) {
 	p.isDeletionBlocked[path] = true
 	p.result.Skipped = append(p.result.Skipped, Omission{path, reason})
-	return nil
 }
 
 // recordDeletions defers the unsaved deletions that a later position needs, and moves those of renamed files to the new paths.
@@ -224,7 +234,7 @@ func (p *preflight) recordDeletions(deletedBases map[string]record, renames map[
 		state.SyncTarget = new(p.target)
 		for _, path := range paths {
 			if newPaths[path] != path {
-				p.result.Renamed = append(p.result.Renamed, Rename{path, newPaths[path]})
+				err = errors.Join(err, state.addUnreportedRename(Rename{path, newPaths[path]}))
 			}
 			err = errors.Join(err, state.deferDeletion(path, newPaths[path], deletedBases[path]),
 				state.replaceRecord(path, &record{}), state.markUnaligned(path), state.setRenameConflict(path, p.isDeletionBlocked[path]))

@@ -55,7 +55,7 @@ func (c *Checkout) SaveWithRebase(
 		if err != nil {
 			return nil, err
 		}
-		renamed = append(renamed, synced.Renamed...)
+		renamed = synced.Renamed
 		result.Renamed, result.Unresolved, result.StopCauses = renamed, synced.Conflicts, listStopCauses(synced, lost, options.Paths)
 		if len(result.Unresolved)+len(result.StopCauses) > 0 {
 			result.Synced = synced
@@ -89,7 +89,7 @@ func listStopCauses(synced *SyncResult, lost *client.Receipt, selectedPaths []st
 		}
 	}
 	for _, rename := range synced.Renamed {
-		if len(selectedPaths) > 0 && isSelected(rename.From, selectedPaths) != isSelected(rename.To, selectedPaths) {
+		if rename.crossesSelection(selectedPaths) {
 			causes = append(causes, Omission{rename.From, "its edit has moved into or out of the paths to save"})
 		}
 	}

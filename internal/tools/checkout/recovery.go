@@ -25,7 +25,10 @@ func (r *syncRun) recoverInterruptedSync(ctx context.Context) error {
 			return err
 		}
 	}
-	return r.processDifferences(ctx, r.metadata.SyncTarget.Position, r.markMovedRecords)
+	if err := r.processDifferences(ctx, r.metadata.SyncTarget.Position, r.markMovedRecords); !errors.Is(err, client.ErrPositionExpired) {
+		return err
+	}
+	return r.updateState(func(state *transaction) error { state.ComparesRecords = true; return nil })
 }
 
 func (r *syncRun) markMovedRecords(_ context.Context, updates []update) error {

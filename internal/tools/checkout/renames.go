@@ -1,15 +1,53 @@
 package checkout
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // Rename is a local edit that a sync has carried from one path to another.
 type Rename struct{ From, To string }
+
+// addUnreportedRename joins a chain of renames.
+func (t *transaction) addUnreportedRename(rename Rename) error {
+	bucket := t.Bucket(renamesBucket)
+	origin := cmp.Or(string(bucket.Get([]byte(rename.From))), rename.From)
+	return errors.Join(bucket.Delete([]byte(rename.From)), bucket.Put([]byte(rename.To), []byte(origin)))
+}
+
+func (c *Checkout) listUnreportedRenames() (renames []Rename, _ error) {
+	origins, err := c.loadBucket(renamesBucket)
+	for _, path := range slices.Sorted(maps.Keys(origins)) {
+		renames = append(renames, Rename{origins[path], path})
+	}
+	return renames, err
+}
+
+// crossesSelection reports whether the edit has moved into or out of selectedPaths.
+func (r Rename) crossesSelection(selectedPaths []string) bool {
+	return len(selectedPaths) > 0 && isSelected(r.From, selectedPaths) != isSelected(r.To, selectedPaths)
+}
+
+// checkRenamesAreReported refuses selectedPaths that the user chose before a killed command moved an edit across them.
+func (c *Checkout) checkRenamesAreReported(selectedPaths []string) error {
+	renames, err := c.listUnreportedRenames()
+	for _, rename := range renames {
+		if rename.crossesSelection(selectedPaths) {
+			return fmt.Errorf("the store renamed %s to %s, so its edit has moved into or out of the paths to save; "+
+				"run `cutlog sync`, which lists the moved edits, and save again", gitformat.QuotePath(rename.From), gitformat.QuotePath(rename.To))
+		}
+	}
+	return err
+}
 
 // renameFinder follows exact renames: one change deleted a path and created another with the same content.
 type renameFinder struct {
@@ -25,8 +63,10 @@ type fileVersion struct {
 }
 
 // findRenames maps each of files that is absent at position target, and has been renamed to a path that exists there, to that entry.
-// A rename at an expired position is not found.
-func findRenames(ctx context.Context, store *client.Client, files []fileVersion, target uint64) (map[string]client.Entry, error) {
+// unknownPaths are those whose history has expired.
+func findRenames(
+	ctx context.Context, store *client.Client, files []fileVersion, target uint64,
+) (_ map[string]client.Entry, unknownPaths []string, _ error) {
 	finder, renames := renameFinder{store, target, map[fileVersion]fileVersion{}}, map[string]client.Entry{}
 	pending := map[string]fileVersion{}
 	for _, file := range files {
@@ -39,13 +79,15 @@ func findRenames(ctx context.Context, store *client.Client, files []fileVersion,
 		}
 		entries, err := store.NewSnapshot(target).StatFiles(ctx, paths)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for index, origin := range origins {
 			var successor fileVersion
 			if entries[index].Version == 0 {
-				if successor, err = finder.findSuccessor(ctx, pending[origin]); err != nil && !errors.Is(err, client.ErrPositionExpired) {
-					return nil, err
+				if successor, err = finder.findSuccessor(ctx, pending[origin]); errors.Is(err, client.ErrPositionExpired) {
+					unknownPaths = append(unknownPaths, origin)
+				} else if err != nil {
+					return nil, nil, err
 				}
 			} else if paths[index] != origin {
 				renames[origin] = entries[index]
@@ -55,7 +97,7 @@ func findRenames(ctx context.Context, store *client.Client, files []fileVersion,
 			}
 		}
 	}
-	return renames, nil
+	return renames, unknownPaths, nil
 }
 
 // findSuccessor inspects the first change that deleted the path of file after its version.
@@ -63,7 +105,23 @@ func (f *renameFinder) findSuccessor(ctx context.Context, file fileVersion) (fil
 	if successor, isLoaded := f.successors[file]; isLoaded || file.version >= f.target {
 		return successor, nil
 	}
-	for published, err := range f.store.ListHistory(ctx, client.HistoryFilter{Path: file.path, From: file.version + 1, To: f.target}) {
+	successor, err := f.searchHistory(ctx, file, file.version)
+	oldest, isExpired := apierror.GetOldestPosition(err), errors.Is(err, client.ErrPositionExpired)
+	// The expired changes do not matter if the file has outlived them.
+	if isExpired && oldest < f.target {
+		entry, statErr := f.store.NewSnapshot(oldest).StatFile(ctx, file.path)
+		if statErr != nil && !errors.Is(statErr, client.ErrNotFound) {
+			return fileVersion{}, statErr
+		} else if entry.Version == file.version {
+			return f.searchHistory(ctx, file, oldest)
+		}
+	}
+	return successor, err
+}
+
+// searchHistory is findSuccessor among the changes after position.
+func (f *renameFinder) searchHistory(ctx context.Context, file fileVersion, position uint64) (fileVersion, error) {
+	for published, err := range f.store.ListHistory(ctx, client.HistoryFilter{Path: file.path, From: position + 1, To: f.target}) {
 		if err != nil {
 			return fileVersion{}, err
 		}

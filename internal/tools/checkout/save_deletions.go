@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -66,8 +67,11 @@ func (d *deletionCheck) readBaseFile(ctx context.Context, store *client.Client, 
 	if err != nil || !base.isRegular() || base.sha256 == sha256.Sum256(content) {
 		return content, err
 	}
-	contents, err := pathrules.ReadStoredFiles(ctx, store, base.version, []string{path})
-	return []byte(contents[path]), err
+	file, err := store.ReadVersion(ctx, path, base.version)
+	if errors.Is(err, client.ErrUndecodableContent) || errors.Is(err, apierror.ContentLost) {
+		err = nil
+	}
+	return file.Content, err
 }
 
 // findOmission returns a path that the save leaves out although the user does not ignore it, or nil.

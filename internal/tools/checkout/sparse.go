@@ -38,7 +38,7 @@ func (r *syncRun) loadMissingAncestorAttributes(ctx context.Context) error {
 	}
 	contents, err := pathrules.ReadStoredFiles(ctx, r.store, r.GetPosition(), paths)
 	if err != nil {
-		return err
+		return ignoreExpiry(err)
 	}
 	return r.updateState(func(state *transaction) (err error) {
 		for path, content := range contents {

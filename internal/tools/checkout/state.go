@@ -31,6 +31,8 @@ var (
 	removedDirectoriesBucket = []byte("removed_directories")
 	// unreportedBucket holds the paths of the conflicts that no sync has printed.
 	unreportedBucket = []byte("unreported")
+	// renamesBucket maps the new path of each edit that a sync has carried, and not printed, to the old one.
+	renamesBucket = []byte("renames")
 	// deletionsBucket holds the former record of each locally deleted file that is absent at metadata.Head. See pruneDeferredDeletions.
 	deletionsBucket = []byte("deletions")
 	// stagedBucket holds the changes that a sync is about to make in the directory.
@@ -54,9 +56,10 @@ var (
 	allBuckets = [][]byte{
 		metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket,
 		ancestorRulesBucket, formerRulesBucket, withheldBucket, unreportedBucket, deletionsBucket, newlyIgnoredBucket, markersBucket,
-		removedDirectoriesBucket, storedDirectoriesBucket,
+		removedDirectoriesBucket, storedDirectoriesBucket, renamesBucket,
 	}
-	metadataKey = []byte("metadata")
+	bucketsSinceVersion4 = [][]byte{removedDirectoriesBucket, storedDirectoriesBucket, renamesBucket}
+	metadataKey          = []byte("metadata")
 )
 
 var errNoMetadata = errors.New("the checkout was interrupted before it started; run `cutlog checkout` again")
@@ -77,6 +80,8 @@ type metadata struct {
 	SyncTarget *client.Head `json:"sync_target,omitempty"`
 	// LacksIntents means that the unfinished sync is of format version 1 or 2, which has no intents for creations and deletions.
 	LacksIntents bool `json:"lacks_intents,omitempty"`
+	// ComparesRecords means that an expired position hides which records an interrupted sync has moved. A complete sync clears it.
+	ComparesRecords bool `json:"compares_records,omitempty"`
 	// RecordsChecksum is the sum of the checksums of the entries of recordsBucket.
 	RecordsChecksum uint64 `json:"records_checksum"`
 	// RecordsDigest is the tree digest of recordsBucket.

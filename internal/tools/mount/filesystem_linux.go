@@ -76,6 +76,9 @@ func (f *fileSystem) convertError(err error) fuse.Status {
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError {
 		return fuse.Status(errno)
 	}
+	if remote, isRemote := errors.AsType[remoteError](err); isRemote {
+		err = checkout.AdviseSync(remote.error)
+	}
 	f.options.ReportError(err)
 	return fuse.EIO
 }

@@ -41,12 +41,18 @@ func Send(
 		return nil, err
 	}
 	receipt, err := saveretry.SaveChange(ctx, agent, change)
-	if errors.Is(err, client.ErrUnavailable) {
+	if errors.Is(err, client.ErrUnavailable) || IsOutcomeExpired(err) {
 		return nil, fmt.Errorf("%w; the change may still appear, and the next `cutlog save` or `cutlog sync` finds out", err)
 	} else if err != nil {
 		return nil, errors.Join(err, journal.FinishSave(client.Outcome{}))
 	}
 	return &receipt, journal.FinishSave(receipt.Outcome)
+}
+
+// IsOutcomeExpired reports whether err says that the sequence was used, and that `gc` has removed the facts about it.
+// The Record then stays.
+func IsOutcomeExpired(err error) bool {
+	return errors.Is(err, client.ErrSequenceExpired) || errors.Is(err, client.ErrPositionExpired)
 }
 
 // Resolve finishes the save of pending. It returns nil if that change can never appear.

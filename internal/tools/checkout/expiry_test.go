@@ -1,0 +1,53 @@
+package checkout
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pendingsave"
+)
+
+func TestInterruptedCommandsRecoverAfterCollection(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := testcluster.Start(t, "--sequencers", "1", "--indexers", "1"), testcluster.NewContext(t)
+	f := &campaigntest.Fixture{Cluster: cluster, T: t, Store: cluster.Dial()}
+	f.SaveFiles("setup", campaigntest.Tree{"changed": "1"})
+	saver, syncer := f.CreateCheckout(), f.CreateCheckout()
+
+	// The save applies, and is killed before it records that.
+	added := campaigntest.Tree{"kept": "new", "deleted": "new"}
+	campaigntest.EditFiles(t, saver, added)
+	local, err := Open(saver)
+	require.NoError(t, err)
+	saved := record{fileState: fileState{client.ModeFile, sha256.Sum256([]byte("new"))}}
+	journal := saveJournal{local, map[string]record{"kept": saved, "deleted": saved}}
+	require.NoError(t, journal.BeginSave(pendingsave.Record{Agent: "killed", Sequence: 1}))
+	require.NoError(t, local.Close())
+	f.SaveFiles("killed", added)
+
+	// The sync is killed before its last transaction.
+	local, err = Open(syncer)
+	require.NoError(t, err)
+	first := local.metadata.Head
+	_, err = local.Sync(ctx, f.Store, nil, 2)
+	require.NoError(t, err)
+	require.NoError(t, local.updateState(func(state *transaction) error { state.Head, state.SyncTarget = first, new(state.Head); return nil }))
+	require.NoError(t, local.Close())
+
+	f.SaveFiles("other", campaigntest.Tree{"deleted": campaigntest.Absent})
+	f.Run("gc", "--before", f.SaveFiles("other", campaigntest.Tree{"changed": "2"}), "--force")
+
+	f.RunIn(syncer, 0, "sync")
+	require.Equal(t, campaigntest.Tree{"changed": "2", "kept": "new"}, gittest.ReadTree(t, syncer))
+	require.Contains(t, f.RunIn(saver, campaigntest.ExitConflict, "save").Stderr, "deleted: new here, and in an interrupted save")
+	f.RunIn(saver, campaigntest.ExitConflict, "sync")
+	require.EqualValues(t, 4, f.GetHead())
+	f.RunIn(saver, 0, "save", "--resolved", "deleted")
+	require.Equal(t, "new", f.Run("cat", "deleted"))
+}
