@@ -169,3 +169,29 @@ func TestMountWorksWithoutRoot(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, strings.Contains(string(mounts), mounted.directory))
 }
+
+func TestRemovedContentGivesIOErrors(t *testing.T) {
+	t.Parallel()
+	requireFUSE(t)
+	f := newFixture(t, testcluster.Start(t, "--sequencers", "1", "--indexers", "1"))
+	f.SaveFiles("setup", tree{"listed/redacted": "secret", "listed/kept": "1", "unlisted/file": "1", "edited": fiveLines})
+	mounted := f.startMount()
+	mounted.writeFile("edited", "own\n"+fiveLines)
+	f.SaveFiles("other", tree{"listed/redacted": "public"})
+	f.Run("redact", "listed/redacted", "--from", "1", "--to", "1", "--force")
+	_, err := os.ReadFile(mounted.getPath("listed/redacted"))
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Equal(t, "1", mounted.readFile("listed/kept"))
+
+	f.Run("gc", "--before", f.SaveFiles("other", tree{"unlisted/file": "2"}), "--force")
+	f.SaveFiles("other", tree{"edited": fiveLines + "other\n"})
+	_, err = os.Stat(mounted.getPath("unlisted/file"))
+	require.ErrorIs(t, err, syscall.EIO)
+	mounted.stop()
+	require.Contains(t, mounted.stderr.String(), "run `cutlog sync`")
+	mounted.start()
+	mounted.runCommand(0, "save", "--rebase")
+	require.Equal(t, tree{
+		"listed/redacted": "public", "listed/kept": "1", "unlisted/file": "2", "edited": "own\n" + fiveLines + "other\n",
+	}, mounted.readTree())
+}

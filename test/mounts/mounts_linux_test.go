@@ -51,7 +51,10 @@ func startFixture(t *testing.T, files tree) *fixture {
 
 func startCluster(t *testing.T) *fixture {
 	requireFUSE(t)
-	cluster := testcluster.StartWithoutArchive(t, "--sequencers", "1", "--indexers", "1")
+	return newFixture(t, testcluster.StartWithoutArchive(t, "--sequencers", "1", "--indexers", "1"))
+}
+
+func newFixture(t *testing.T, cluster *testcluster.Cluster) *fixture {
 	return &fixture{&campaigntest.Fixture{Cluster: cluster, T: t, Store: cluster.Dial()}}
 }
 

@@ -1,0 +1,72 @@
+package mounts
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+)
+
+var agentCount = flag.Int("agents", 5, "the number of mounts in TestAgentsRenameAnIdentifier")
+
+// Both names exist until the last change, so that each agent's part builds alone.
+func TestAgentsRenameAnIdentifier(t *testing.T) {
+	const oldName, newName, alias = "CommandLine", "DefaultFlagSet", "package pflag\n\nvar DefaultFlagSet = CommandLine\n"
+	t.Parallel()
+	f, source, identifier := startCluster(t), t.TempDir(), regexp.MustCompile(`\b`+oldName+`\b`)
+	moduleDirectory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/spf13/pflag").Output()
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(source, os.DirFS(strings.TrimSpace(string(moduleDirectory)))))
+	f.Run("import", source)
+	f.SaveFiles("setup", tree{"alias.go": alias, "agents.go": "package pflag\n\n", ".gitattributes": "agents.go merge=union\n"})
+	expected := gittest.ReadTree(t, f.CreateCheckout())
+	delete(expected, "alias.go")
+	assignments, pathCount := make([][]string, *agentCount), 0
+	for _, path := range slices.Sorted(maps.Keys(expected)) {
+		if identifier.MatchString(expected[path]) && path != "flag.go" {
+			assignments[pathCount%*agentCount] = append(assignments[pathCount%*agentCount], path)
+			pathCount++
+		}
+		expected[path] = identifier.ReplaceAllString(expected[path], newName)
+	}
+	require.Greater(t, pathCount, 30)
+
+	formatScript := func(paths []string, edit string) string {
+		return fmt.Sprintf(`for path in %s; do sed -i 's/\b%s\b/%s/g' "$path"; done; %s
+			go build -trimpath ./...; cutlog save --rebase --timeout 3m`, strings.Join(paths, " "), oldName, newName, edit)
+	}
+	expectedLines := []string{"package pflag", "", ""}
+	var commands []*exec.Cmd
+	for index, paths := range assignments {
+		line := fmt.Sprintf("const agent%d = %[1]d", index)
+		expectedLines = append(expectedLines, line)
+		commands = append(commands, f.newScriptCommand(f.startMount().directory, formatScript(paths, "echo '"+line+"' >>agents.go")))
+	}
+	var group errgroup.Group
+	for _, command := range commands {
+		group.Go(func() error {
+			if output, err := command.CombinedOutput(); err != nil {
+				return fmt.Errorf("%w: %s", err, output)
+			}
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	f.startMount().runScript(formatScript([]string{"flag.go"}, "rm alias.go"))
+
+	actual := gittest.ReadTree(t, f.CreateCheckout())
+	require.ElementsMatch(t, expectedLines, strings.Split(actual["agents.go"], "\n"))
+	expected["agents.go"] = actual["agents.go"]
+	require.Equal(t, expected, actual)
+	f.startMount("--read-only").runScript("go build -trimpath ./...")
+}
