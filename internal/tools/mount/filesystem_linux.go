@@ -265,7 +265,7 @@ func (f *fileSystem) addEntries(out *fuse.DirEntryList, parent *node, directory 
 		}
 		found, err := directory.findObject(path)
 		if err != nil && len(out.Bytes()) > 0 {
-			return nil //nolint:nilerr // the next request starts with this name
+			return nil // the next request starts with this name
 		} else if err != nil {
 			return err
 		} else if found.isAbsent() {
