@@ -100,7 +100,7 @@ func startUpgradedFixture(t *testing.T, files tree) *gitFixture {
 func TestImportDoesNotRestoreWhatAnUnrecordedExportHad(t *testing.T) {
 	text, created := generateLines("line", 20), generateLines("created", 20)
 	edited := strings.Replace(text, "line5\n", "", 1)
-	original := tree{"added": text, "removed": text, "old": "old\n" + edited, "deleted": "1", "mode": "1", "kept": text, "binary": "\x001"}
+	original := tree{"added": text, "removed": text, "old": "old\n" + edited, "deleted": "0", "mode": "1", "kept": text, "binary": "\x001"}
 	f := startUpgradedFixture(t, original)
 	position := f.SaveFiles("bad", tree{
 		"added": text + "bad\n", "removed": edited, "old": "old\n" + edited + "bad\n", "deleted": absent, "mode": "executable:1",
