@@ -125,6 +125,12 @@ func (c *devCluster) measureNodes(ctx context.Context, result figures) error {
 		if err = errors.Join(statusErr, err); err != nil {
 			return err
 		}
+		if *profileDirectory != "" {
+			profile, err := fetchPage(ctx, node, "/debug/pprof/heap")
+			if err = errors.Join(err, os.WriteFile(filepath.Join(*profileDirectory, node.Name+".pprof"), profile, 0o600)); err != nil {
+				return err
+			}
+		}
 		heapBytes, _ := strconv.ParseFloat(string(heapPattern.FindSubmatch(profile)[1]), 64) // it has only digits
 		record("live heap MiB", heapBytes/mebibyte)
 		record("resident MiB", float64(status.VmRSS)/mebibyte)

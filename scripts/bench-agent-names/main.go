@@ -19,12 +19,13 @@ import (
 )
 
 var (
-	nameCount     = flag.Int("names", 1_000_000, "agent names")
-	changeCount   = flag.Int("changes", 30, "changes of each name")
-	fileCount     = flag.Int("files", 1000, "files; one agent at a time writes each")
-	probeRate     = flag.Int("probe-rate", 2000, "saves per second while the latency is measured")
-	probeDuration = flag.Duration("probe-duration", 25*time.Second, "length of each measurement; it should exceed the checkpoint interval")
-	loadTimeout   = flag.Duration("load-timeout", 160*time.Second, "time after which no further name saves")
+	nameCount        = flag.Int("names", 1_000_000, "agent names")
+	changeCount      = flag.Int("changes", 30, "changes of each name")
+	fileCount        = flag.Int("files", 1000, "files; one agent at a time writes each")
+	probeRate        = flag.Int("probe-rate", 2000, "saves per second while the latency is measured")
+	probeDuration    = flag.Duration("probe-duration", 25*time.Second, "length of each measurement; it should exceed the checkpoint interval")
+	profileDirectory = flag.String("profiles", "", "existing directory for the nodes' last heap profiles")
+	loadTimeout      = flag.Duration("load-timeout", 160*time.Second, "time after which no further name saves")
 )
 
 // figures maps the name of each measurement to its value.
