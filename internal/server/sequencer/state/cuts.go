@@ -89,24 +89,19 @@ func computeRank(cutNumber uint64, log protocol.LogID) uint64 {
 
 func (s *State) advanceSegment(advanced *Segment, tail protocol.Prefix, cut *protocol.Cut) {
 	advanced.Cut, advanced.CutHash = tail.Last, tail.Hash
-	if log := advanced.AgentLog; !log.isStale {
-		log.isStale = true
-		s.staleLogs = append(s.staleLogs, staleLog{log, cut.Number, cut.FirstPosition})
+	if log := advanced.AgentLog; log.staleElement == nil {
+		log.staleElement = s.staleLogs.PushBack(staleLog{log, cut.Number, cut.FirstPosition})
 	}
 }
 
 func (s *State) writeStaleLogs(store raftstore.Transaction) {
-	for len(s.staleLogs) > 0 {
-		oldest := s.staleLogs[0]
+	for s.staleLogs.Len() > 0 {
+		oldest := s.staleLogs.Front().Value.(staleLog)
 		if s.LastCut-oldest.cut < s.replayedCutLimit && s.LastPosition-oldest.position < maxReplayedPositions {
 			s.StoredCut = oldest.cut - 1
 			return
 		}
-		if oldest.agentLog.isStale { // an eviction has written it otherwise
-			oldest.agentLog.isStale = false
-			s.writeLog(store, oldest.agentLog)
-		}
-		s.staleLogs = s.staleLogs[1:]
+		s.writeLog(store, oldest.agentLog)
 	}
 	s.StoredCut = s.LastCut
 }

@@ -136,12 +136,11 @@ func (s *State) evictLogs(store raftstore.Transaction, agents []string) {
 			continue
 		}
 		s.EvictionCount++
-		log.isStale = false
 		s.writeRow(store, makeKey(prefixEvictedLog, s.EvictionCount), &evictedLog{*log, s.restoreCount})
 		s.writeRow(store, makeNameKey(agent), (*integerRow)(&s.EvictionCount))
 		store.Delete(makeKey(prefixLog, uint64(log.ID)))
 		delete(s.Logs, agent)
-		s.idleLogs.remove(log)
+		removeElement(&s.idleLogs, &log.idleElement)
 	}
 	s.writeRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
 }
@@ -169,28 +168,27 @@ func scanLaterLogs(store raftstore.Reader, number uint64, visit func(*Log)) erro
 	return errors.Join(err, decodeErr)
 }
 
-// idleLogList has the resident idle logs, least recently written first. Its order differs between sequencers.
-type idleLogList struct{ logs list.List }
-
-func (l *idleLogList) remove(log *Log) {
-	if log.idleElement != nil {
-		l.logs.Remove(log.idleElement)
-		log.idleElement = nil
+// markStored follows each read or write of a resident log's row. An idle log is never stale, because its last cut writes the row.
+func (s *State) markStored(log *Log) {
+	removeElement(&s.staleLogs, &log.staleElement)
+	if removeElement(&s.idleLogs, &log.idleElement); len(log.Live) == 0 {
+		log.idleElement = s.idleLogs.PushBack(log)
 	}
 }
 
-func (l *idleLogList) update(log *Log) {
-	if l.remove(log); len(log.Live) == 0 {
-		log.idleElement = l.logs.PushBack(log)
+func removeElement(owner *list.List, element **list.Element) {
+	if *element != nil {
+		owner.Remove(*element)
+		*element = nil
 	}
 }
 
 // SelectEvictions returns the agents of up to maxCount of the oldest idle logs, or nil if fewer than minIdleCount are idle.
 func (s *State) SelectEvictions(minIdleCount, maxCount int) (agents []string) {
-	if s.idleLogs.logs.Len() < minIdleCount {
+	if s.idleLogs.Len() < minIdleCount {
 		return nil
 	}
-	for element := s.idleLogs.logs.Front(); element != nil && len(agents) < maxCount; element = element.Next() {
+	for element := s.idleLogs.Front(); element != nil && len(agents) < maxCount; element = element.Next() {
 		agents = append(agents, element.Value.(*Log).agent)
 	}
 	return agents

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -188,4 +190,18 @@ func TestMissingRowOfAnEvictedLogStopsTheSequencer(t *testing.T) {
 	store.Delete(makeKey(prefixEvictedLog, 1))
 	_, err := s.Apply(store, &Command{Kind: CommandAcquire, Agent: "a", Writer: 2})
 	require.ErrorContains(t, err, "lacks the evicted log of agent a")
+}
+
+func TestEvictedLogIsNotRetainedBehindAStaleOne(t *testing.T) {
+	s, store := newLoadedState(t)
+	for _, agent := range []string{"open", "closed"} {
+		openNextSegment(s, store, agent, 0)
+		s.applyCut(store, []protocol.SegmentTail{{Segment: s.LastSegment, Tail: 1}})
+	}
+	s.closeSegment(store, s.LastSegment, protocol.Prefix{Last: 1})
+	evicted := weak.Make(s.Logs["closed"])
+	s.evictLogs(store, []string{"closed"})
+	runtime.GC()
+	require.Nil(t, evicted.Value())
+	require.Len(t, s.Logs, 1)
 }

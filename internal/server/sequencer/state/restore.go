@@ -27,12 +27,11 @@ func (s *State) applyRestore(store raftstore.Transaction, restore *Command) erro
 	}
 	for _, log := range slices.SortedFunc(maps.Values(s.Logs), func(a, b *Log) int { return cmp.Compare(a.ID, b.ID) }) {
 		log.fenceWriters(1)
-		log.isStale = false
 		s.writeLog(store, log)
 	}
 	s.restoreCount++
 	s.writeRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
-	s.staleLogs, s.StoredCut, s.LastSegment, s.View = nil, s.LastCut, restore.Segment, restore.View
+	s.StoredCut, s.LastSegment, s.View = s.LastCut, restore.Segment, restore.View
 	if s.View.Anchor.Position > s.LastPosition {
 		s.View.Anchor = cluster.Anchor{}
 	}

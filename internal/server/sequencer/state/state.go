@@ -37,9 +37,10 @@ type State struct {
 	// NewestSegments holds the highest segment ID of each shard.
 	NewestSegments map[cluster.ShardID]protocol.SegmentID
 
-	idleLogs idleLogList
-	// staleLogs lists, oldest first, the logs whose rows lack the progress of a cut.
-	staleLogs []staleLog
+	// idleLogs has the resident idle logs, least recently written first. Its order differs between sequencers.
+	idleLogs list.List
+	// staleLogs has a staleLog for each log whose row lacks the progress of a cut, oldest first.
+	staleLogs list.List
 	// replayedCutLimit bounds the cuts that a log's row may lack.
 	replayedCutLimit uint64
 	results          requestResults
@@ -81,10 +82,9 @@ type Log struct {
 	// only the first can be cut.
 	Live []*Segment
 	// Last is the newest segment, live or not; nil before the first.
-	Last    *Segment
-	isStale bool
-	// idleElement is nil unless the log is in State.idleLogs.
-	idleElement *list.Element
+	Last *Segment
+	// These are the log's elements of State.idleLogs and State.staleLogs, or nil.
+	idleElement, staleElement *list.Element
 }
 
 // Code implements codec.Value.

@@ -68,7 +68,7 @@ func (s *State) raiseFormatVersion(store raftstore.Transaction) {
 
 func (s *State) writeLog(store raftstore.Transaction, log *Log) {
 	s.writeRow(store, makeKey(prefixLog, uint64(log.ID)), log)
-	s.idleLogs.update(log)
+	s.markStored(log)
 }
 
 func (s *State) writeSegment(store raftstore.Transaction, written *Segment) {
@@ -171,7 +171,7 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 
 func (s *State) addLoadedLog(log *Log) {
 	s.Logs[log.agent] = log
-	s.idleLogs.update(log)
+	s.markStored(log)
 	for _, live := range log.Live {
 		live.AgentLog = log
 		s.addLiveSegment(live)
