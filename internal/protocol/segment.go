@@ -11,6 +11,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
+// MaxLogCount leaves room for the acquisitions in flight below 1<<29, because a resolver stores 29 bits of a LogID with each file.
+const MaxLogCount = 500_000_000
+
 // The sequencers assign LogID and SegmentID densely from 1. WriterID and BootID
 // are random and not 0: one per writer object, one per process start.
 type (

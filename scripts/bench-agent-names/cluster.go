@@ -45,7 +45,7 @@ func startCluster(ctx context.Context, binary string) (c *devCluster, err error)
 	}
 	dataDirectory := filepath.Join(c.directory, "cluster")
 	dev := exec.Command(binary, "dev", "--data-dir", dataDirectory, "--listen", "127.0.0.1:0", "--debug", "--resolvers", "2",
-		"--archive", "file://"+c.getArchiveDirectory())
+		"--archive", "file://"+c.getArchiveDirectory(), "--disk-limit", *diskLimit)
 	dev.Stderr = os.Stderr
 	output, err := dev.StdoutPipe()
 	if err = errors.Join(err, c.startProcess(dev)); err != nil {

@@ -25,6 +25,7 @@ var (
 	probeRate        = flag.Int("probe-rate", 2000, "saves per second while the latency is measured")
 	probeDuration    = flag.Duration("probe-duration", 25*time.Second, "length of each measurement; it should exceed the checkpoint interval")
 	profileDirectory = flag.String("profiles", "", "existing directory for the nodes' last heap profiles")
+	diskLimit        = flag.String("disk-limit", "2GiB", "the most that each node stores; the archive is not limited")
 	loadTimeout      = flag.Duration("load-timeout", 160*time.Second, "time after which no further name saves")
 )
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
@@ -49,6 +50,8 @@ type Limits struct {
 	SweptPerTick, AutomaticRecoveries, DeferredCount     int
 	TrimPositionPageCount, TrimmedRowCount, RetainedCuts int
 	IdleLogCount, EvictedLogCount, ArchivedLogCount      int
+	// LogCount limits the agent names of a history.
+	LogCount int
 	// JobTimeout is how long an upload runs before another node gets it too.
 	CheckpointInterval, JobTimeout, RestorePointInterval time.Duration
 }
@@ -64,6 +67,7 @@ func (l *Limits) ApplyDefaults() {
 		IdleLogCount:          cmp.Or(l.IdleLogCount, maxIdleLogCount),
 		EvictedLogCount:       cmp.Or(l.EvictedLogCount, maxEvictedLogCount),
 		ArchivedLogCount:      cmp.Or(l.ArchivedLogCount, maxArchivedLogCount),
+		LogCount:              cmp.Or(l.LogCount, protocol.MaxLogCount),
 		SweptPerTick:          cmp.Or(l.SweptPerTick, maxSweptPerTick),
 		AutomaticRecoveries:   cmp.Or(l.AutomaticRecoveries, maxAutomaticRecoveries),
 		DeferredCount:         cmp.Or(l.DeferredCount, maxDeferredCount),

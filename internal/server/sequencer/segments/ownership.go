@@ -122,6 +122,10 @@ func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.Ac
 	if !o.checkRequest(from, request) || o.mergeRetry(from, request) {
 		return
 	}
+	if found.Log == nil && o.State.CountLogs() >= uint64(o.Limits.LogCount) {
+		o.sendLogState(from, request, fmt.Sprintf("the history has reached its limit of %d agent names; use an earlier name", o.Limits.LogCount))
+		return
+	}
 	if log := found.Log; log != nil && log.Generation > request.Generation && log.Epoch >= request.Epoch {
 		o.sendLogState(from, request, "")
 		return

@@ -109,3 +109,12 @@ func TestEmptiedVoterReceivesTheIdleAgents(t *testing.T) {
 	}
 	h.requireSecondEpoch("idle-0")
 }
+
+func TestOnlyNewNamesAreRefusedAtTheLimit(t *testing.T) {
+	h := newArchiveHarness(t, 2, controller.Limits{IdleLogCount: 1, LogCount: 2})
+	h.addIdleAgent("idle")
+	refusal := h.requestLogState(&protocol.AcquireLog{Agent: "new", Writer: 1})
+	require.False(t, refusal.Owned)
+	require.Contains(t, refusal.Waiting, "limit of 2 agent names")
+	h.requireSecondEpoch("idle")
+}
