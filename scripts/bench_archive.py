@@ -5,6 +5,7 @@ import argparse
 import json
 import os
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -12,12 +13,13 @@ import urllib.request
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
 Report = dict[str, Any]
 CAMPAIGN_RATE, CAMPAIGN_AGENT_COUNT, CAMPAIGN_FILE_COUNT = 20_000, 4_000, 2_000_000
-SMALL_CHANGE_RATE = 200_000
+SMALL_CHANGE_RATE = 100_000
 CAMPAIGN_FLAGS = ("--profile", "campaign", "--followers", 2)
 STORING_ROLES = ("logserver", "indexer", "resolver", "sequencer")
 
@@ -179,7 +181,7 @@ def measure_turnover(options: argparse.Namespace) -> Iterator[str]:
             report = cluster.run_bench(options.turnover_seconds)
             yield describe_run(f"disks of {options.disk_limit_mib} MiB", report, report)
             # A campaign fills the other roles' disks a hundred times more slowly than the log servers'.
-            small_changes = ("--prefix", "small", "--file-size", 100, "--files-per-change", 4)
+            small_changes = ("--prefix", "small", "--file-size", 100, "--files-per-change", 8)
             report = cluster.run_bench(
                 options.turnover_seconds, (*small_changes, "--rate", SMALL_CHANGE_RATE * options.scale)
             )
@@ -221,8 +223,10 @@ def main() -> None:
     parser.add_argument("--turnover-files", type=int, default=2000)
     parser.add_argument("--disk-limit-mib", type=int, default=128)
     options = parser.parse_args()
-    lines = list(measure_latency(options)) if options.seconds else []
-    lines += measure_turnover(options) if options.turnover_seconds else []
+    lines = []
+    for line in chain(measure_latency(options) if options.seconds else (), measure_turnover(options) if options.turnover_seconds else ()):
+        print(line, file=sys.stderr)
+        lines.append(line)
     print("\n".join(lines))
 
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -105,6 +106,7 @@ func (s *Store) runFlushes(ctx context.Context) {
 
 // selectFlushes returns the largest partition that should be flushed, or several if one at a time does not keep up.
 func (s *Store) selectFlushes() (selected []*partition) {
+	maxBytes := s.limitInterval(math.MaxInt64) // a small disk has no room for the flush of full memory tables
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	byteCounts := map[*partition]int64{}
@@ -116,7 +118,7 @@ func (s *Store) selectFlushes() (selected []*partition) {
 		}
 		isOld := now.Sub(p.flushTime) >= flushInterval && (byteCount > 0 || p.head != p.tables.flushedHead)
 		isLarge := s.needsMemory() && byteCount > 0 || s.isLayerSize(p.tables.memoryRows[0])
-		if isOld || isLarge {
+		if isOld || isLarge || uint64(byteCount) > 2*maxBytes {
 			selected, byteCounts[p] = append(selected, p), byteCount
 		}
 	}
