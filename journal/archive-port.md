@@ -45,7 +45,6 @@ a moved voter, and the faults around one segment.
 ## Limits
 
 - A restore from copies gives the cluster a new history ID, and the archive then refuses it, so checkpoints stop.
-- Verdicts on undecodable files are kept beside the Raft state, so a checkpoint omits them.
 
 ## A timeout that the port shortened
 

@@ -29,3 +29,9 @@ The leader instead withholds the consent until the job has failed on every runni
 - The first test read the delta successfully: clients of one process share a cache, and it had the base. That answer was right.
 
 The simulator's slot job runs the production fetch, and fails a run at a tombstone for anything else than an accepted loss. Seven mutants break the rule.
+
+## Verdicts on undecodable files
+
+A read repeats a verdict from the stored bytes, so only the status of a restored cluster differed: it was clean until someone read the file.
+The sequencers' copy could go into their archived state, but a restored leader would have to load it before its first checkpoint replaced it.
+Each slot job now merges its slots' archived list with its own, and writes that, so there is no such race.

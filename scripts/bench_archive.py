@@ -224,7 +224,10 @@ def main() -> None:
     parser.add_argument("--disk-limit-mib", type=int, default=128)
     options = parser.parse_args()
     lines = []
-    for line in chain(measure_latency(options) if options.seconds else (), measure_turnover(options) if options.turnover_seconds else ()):
+    for line in chain(
+        measure_latency(options) if options.seconds else (),
+        measure_turnover(options) if options.turnover_seconds else (),
+    ):
         print(line, file=sys.stderr)
         lines.append(line)
     print("\n".join(lines))

@@ -1,0 +1,41 @@
+package budgets
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+func TestRestoredStatusListsAnUndecodableFileUntilItIsReplaced(t *testing.T) {
+	t.Parallel()
+	c, garbage := testcluster.Start(t), content.Part{Encoding: change.EncodingZstd, Data: generateContent(2)[:20]}
+	version := c.SaveStored("broken", testcluster.NewStoredPut("file", 0, generateContent(1), garbage))
+	waitForProblem := func(c *testcluster.Cluster, indexerCount int) {
+		c.WaitForStatus(func(status *cluster.Status) error {
+			if count := strings.Count(fmt.Sprint(status.Nodes), `"file" that agent broken saved`); count != indexerCount {
+				return fmt.Errorf("%d indexers list the file, expected %d: %q", count, indexerCount, status.Problems)
+			}
+			return nil
+		})
+	}
+	_, err := readVersion(t, c, "file", version)
+	require.ErrorIs(t, err, client.ErrUndecodableContent)
+	waitForProblem(c, 2)
+	c.Run("tag", "changed") // a backup needs no new checkpoint if nothing has changed since one began
+	c.Run("backup")
+	c.Stop()
+
+	restored := testcluster.Restore(t, c.GetArchiveURL())
+	waitForProblem(restored, 2)
+	require.Zero(t, restored.Invoke(testcluster.Invocation{Arguments: []string{"put", "file", "--force"}, Stdin: "new"}).ExitCode)
+	restored.Run("backup")
+	waitForProblem(restored, 0)
+}
