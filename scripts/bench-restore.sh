@@ -27,7 +27,7 @@ start_cluster source --archive "$archive"
 "$cutlog" bench "${tree[@]}" --agents 100 --rate "${RATE:-2000}" --duration 10m >/dev/null 2>&1 &
 bench_pid=$!
 sleep "${LOAD_SECONDS:-58}"
-head=$("$cutlog" status --json | python3 -c 'import json, sys; print(max(node["position"] for node in json.load(sys.stdin)["nodes"]))')
+head=$("$cutlog" head)
 mapfile -t node_pids < <(grep -o '"pid": [0-9]*' "$scratch/source/nodes.json" | cut -d' ' -f2)
 kill -KILL "${node_pids[@]}" "$dev_pid" "$bench_pid"
 killed_at=$(get_milliseconds)
