@@ -112,9 +112,10 @@ type PointPlan struct {
 	// IsRebuilt means that Next continues an earlier checkpoint than its predecessor, and so names objects that its predecessor does not.
 	IsBackup, IsRebuilt bool
 	PurgeGeneration     uint64
-	// Damaged has the numbers of the points that lack an object.
-	Damaged []uint64
+	Damage              Damage
 }
+
+func (p *PointPlan) isNextDamaged() bool { return p.Damage.AffectsLastCheckpoint() && !p.IsRebuilt }
 
 // IsHourlyDue reports whether a checkpoint after elapsed would become an hourly point.
 func (r *RestorePoints) IsHourlyDue(elapsed, interval time.Duration) bool {
@@ -145,7 +146,8 @@ func (r *RestorePoints) Advance(plan PointPlan) RestorePoints {
 		Checkpoint: plan.Next, ClockMilliseconds: next.ClockMilliseconds,
 		IsHourly: plan.IsRebuilt || next.IsHourlyDue(0, plan.Interval), IsBackup: plan.IsBackup,
 	}
-	if r.PurgeGeneration < plan.PurgeGeneration && plan.PurgeGeneration <= plan.Next.CollectedGeneration {
+	// A damaged checkpoint cannot replace the points, from which it may yet be rebuilt.
+	if r.PurgeGeneration < plan.PurgeGeneration && plan.PurgeGeneration <= plan.Next.CollectedGeneration && !plan.isNextDamaged() {
 		next.purgePoints(plan, &added)
 	}
 	if added.IsHourly || added.IsBackup {
@@ -158,7 +160,7 @@ func (r *RestorePoints) Advance(plan PointPlan) RestorePoints {
 // purgePoints replaces by added the points that may have the purged content. A damaged point may hide which objects it names.
 func (r *RestorePoints) purgePoints(plan PointPlan, added *RestorePoint) {
 	r.Points = slices.DeleteFunc(r.Points, func(point RestorePoint) bool {
-		isPurged := point.CollectedGeneration < plan.PurgeGeneration || slices.Contains(plan.Damaged, point.Number)
+		isPurged := point.CollectedGeneration < plan.PurgeGeneration || slices.Contains(plan.Damage.Points, point.Number)
 		added.IsBackup = added.IsBackup || isPurged && point.IsBackup
 		return isPurged
 	})
@@ -166,12 +168,16 @@ func (r *RestorePoints) purgePoints(plan PointPlan, added *RestorePoint) {
 }
 
 func (r *RestorePoints) dropExpiredPoints(plan PointPlan) {
-	backupCount := 0
+	backupCount, needsIntactPoint := 0, plan.isNextDamaged()
 	for index := range slices.Backward(r.Points) {
 		point := &r.Points[index]
 		age := r.getAge(*point)
 		if point.IsHourly && age >= plan.Interval {
 			r.Horizon = max(r.Horizon, point.Number)
+		}
+		if needsIntactPoint && point.DroppedBy == 0 && !plan.Damage.AffectsCheckpoint(point.Number) {
+			needsIntactPoint = false // it is the last that can be restored, so it stays
+			continue
 		}
 		point.IsBackup = point.IsBackup && age < BackupLifetime*plan.Interval && backupCount < MaxBackupCount
 		if point.IsBackup {

@@ -86,3 +86,21 @@ func TestPositionSelectsThePointBeforeACollection(t *testing.T) {
 	_, found := marker.FindPosition(6)
 	require.False(t, found)
 }
+
+func TestLastIntactPointStaysWhileTheLastCheckpointIsDamaged(t *testing.T) {
+	var marker Marker
+	for range 3 {
+		advanceMarker(&marker, PointPlan{Elapsed: time.Hour})
+	}
+	plan := PointPlan{
+		Elapsed: time.Hour, Damage: Damage{Description: "lost", Points: []uint64{3}},
+		PurgeGeneration: 1, Next: Checkpoint{CollectedGeneration: 1},
+	}
+	for range 2 * HourlyLifetime {
+		advanceMarker(&marker, plan)
+	}
+	require.EqualValues(t, 2, marker.ListRestorable()[0].Number)
+	plan.IsRebuilt = true
+	advanceMarker(&marker, plan)
+	require.EqualValues(t, 1, marker.RestorePoints.PurgeGeneration)
+}
