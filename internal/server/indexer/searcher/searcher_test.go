@@ -294,7 +294,7 @@ func TestIndexReadsOnlyCandidatesAndFreesItsMemory(t *testing.T) {
 func TestMutations(t *testing.T) {
 	const filter, shard, literals = "../searchindex/filter.go", "../searchindex/shard.go", "../../../model/search/literals.go"
 	for name, mutation := range map[string]mutationtest.Mutation{
-		"other bit":      {Path: filter, Original: "locateFlag(hash))", Replacement: "hash)"},
+		"last grams":     {Path: filter, Original: "len(text)-15", Replacement: "len(text)-12"},
 		"unfolded text":  {Path: filter, Original: "search.FoldText(data)", Replacement: "data"},
 		"optional part":  {Path: literals, Original: `append(children, newExactLiterals(""))`, Replacement: "children"},
 		"gap in rows":    {Path: shard, Original: "next.after > *through", Replacement: "false"},

@@ -26,19 +26,51 @@ type Filter []uint64
 // hashGram puts the best bits of a product first, because a small filter uses only those.
 func hashGram(gram uint64) uint32 { return uint32(bits.ReverseBytes64(gram * 0x9e3779b97f4a7c15)) }
 
-// visitGrams passes the hash of each gram of text to visit. It ignores the case of ASCII letters.
-func visitGrams(text []byte, visit func(hash uint32)) {
-	// Letters have letterBits set, as do the underscore and a few other bytes.
-	const caseBits, letterBits = 0x2020202020202020, 0x4040404040404040
-	for ; len(text) >= 8; text = text[1:] {
-		window := binary.LittleEndian.Uint64(text) | caseBits
-		if visit(hashGram(uint64(uint32(window)))); window&letterBits == letterBits {
-			visit(hashGram(window))
+// Grams have caseBits set, which ignores the case of ASCII letters.
+// Letters have letterBits set, as do the underscore and a few other bytes.
+const caseBits, letterBits = 0x2020202020202020, 0x4040404040404040
+
+func hashShortGram(text []byte) uint32 {
+	return hashGram(uint64(binary.LittleEndian.Uint32(text) | caseBits>>32))
+}
+
+func hashLongGram(text []byte) uint32 { return hashGram(binary.LittleEndian.Uint64(text) | caseBits) }
+
+func startsWithLongGram(text []byte) bool {
+	return len(text) >= 8 && binary.LittleEndian.Uint64(text)&letterBits == letterBits
+}
+
+// markGrams sets the flag of each gram of text. The length of flags is a power of two.
+func markGrams(flags, text []byte) {
+	mask := uint32(len(flags) - 1)
+	_ = flags[mask]
+	for offset := 0; offset+16 <= len(text); offset += 8 {
+		block := text[offset : offset+16 : offset+16]
+		flags[hashShortGram(block[0:4])&mask], flags[hashShortGram(block[1:5])&mask] = 1, 1
+		flags[hashShortGram(block[2:6])&mask], flags[hashShortGram(block[3:7])&mask] = 1, 1
+		flags[hashShortGram(block[4:8])&mask], flags[hashShortGram(block[5:9])&mask] = 1, 1
+		flags[hashShortGram(block[6:10])&mask], flags[hashShortGram(block[7:11])&mask] = 1, 1
+		// A long gram that starts in the first half of block has the letters on both sides of the middle.
+		first := bits.LeadingZeros64(^binary.LittleEndian.Uint64(block)&letterBits) / 8
+		last := bits.TrailingZeros64(^binary.LittleEndian.Uint64(block[8:])&letterBits) / 8
+		for start := 8 - first; start <= min(last, 7); start++ {
+			flags[hashLongGram(block[start:])&mask] = 1
 		}
 	}
-	for ; len(text) >= gramBytes; text = text[1:] {
-		visit(hashGram(uint64(binary.LittleEndian.Uint32(text) | caseBits>>32)))
+	for _, hash := range listGrams(text[max(len(text)-15, 0):]) {
+		flags[hash&mask] = 1
 	}
+}
+
+// listGrams returns the hashes that markGrams uses, for a short text.
+func listGrams(text []byte) []uint32 {
+	hashes := make([]uint32, 0, 2*len(text))
+	for ; len(text) >= gramBytes; text = text[1:] {
+		if hashes = append(hashes, hashShortGram(text)); startsWithLongGram(text) {
+			hashes = append(hashes, hashLongGram(text))
+		}
+	}
+	return hashes
 }
 
 // A filter is built with one byte for each bit, which is twice as fast as setting bits.
@@ -64,9 +96,8 @@ func BuildFilter(data []byte) Filter {
 	buffer, flagCount := flagPool.Get().(*[]byte), 64*min(1<<bits.Len(uint(len(data)/48)), maxFilterWords)
 	defer flagPool.Put(buffer)
 	*buffer = append((*buffer)[:0], make([]byte, flagCount)...)
-	flags, mask := *buffer, uint32(flagCount-1)
-	visitGrams(search.FoldText(data), func(hash uint32) { flags[hash&mask] = 1 })
-	words := packFlags(flags)
+	markGrams(*buffer, search.FoldText(data))
+	words := packFlags(*buffer)
 	for half := len(words) / 2; half > 0; half /= 2 {
 		setCount := 0
 		for index, word := range words[half:] {
@@ -103,9 +134,9 @@ func NewCondition(pattern *search.Pattern) (condition Condition) {
 		}
 		literals := make([][]uint32, len(clause))
 		for index, literal := range clause {
-			visitGrams([]byte(literal[:min(len(literal), maxLiteralBytes)]), func(hash uint32) {
+			for _, hash := range listGrams([]byte(literal[:min(len(literal), maxLiteralBytes)])) {
 				literals[index] = append(literals[index], locateFlag(hash))
-			})
+			}
 		}
 		condition = append(condition, literals)
 	}

@@ -2,6 +2,7 @@ package searchindex
 
 import (
 	"go/build"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/search"
+	"github.com/civet-labs/cutlog/internal/testutil/searchtest"
 )
 
 func readSources(t testing.TB, glob string) (files [][]byte) {
@@ -46,6 +48,18 @@ func TestFiltersOfRealFilesAreSmallAndSelective(t *testing.T) {
 	}
 	require.Less(t, filterBytes, fileBytes/10)
 	require.Less(t, falseCount, testCount/500)
+}
+
+func TestMarkGramsAgreesWithListGrams(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		text, expected, actual := searchtest.DrawText(random, random.IntN(100)), make([]byte, 4096), make([]byte, 4096)
+		for _, hash := range listGrams(text) {
+			expected[hash%4096] = 1
+		}
+		markGrams(actual, text)
+		require.True(t, slices.Equal(expected, actual), "%q", text)
+	}
 }
 
 func BenchmarkBuildFilter(b *testing.B) {
