@@ -37,3 +37,18 @@ func TestSearchOfArchivedAndExpiredPositions(t *testing.T) {
 	require.Contains(t, f.runCommand(2, "grep absent --at 2"), "position_expired")
 	require.Contains(t, f.sendRequest(http.StatusGone, "GET", "/v1/search?pattern=needle&at=3", ""), "position_expired")
 }
+
+func TestSearchReportsARedactedVersionThatItHadIndexed(t *testing.T) {
+	f := startFixture(t)
+	f.putFile("other", []byte("hunter2\n"), 0)
+	f.runCommand(0, "grep hunter2")
+	leaked := f.putFile("config", []byte("password=hunter2\n"), 0)
+	require.Equal(t, "config\nother\n", f.runCommand(0, "grep -l hunter2"))
+	f.putFile("config", []byte("password=\n"), leaked)
+	f.runCommand(0, "redact config --from %d --to %[1]d --force", leaked)
+	require.Contains(t, f.runCommand(2, "grep absentIdentifier --at %d", leaked), "content_redacted")
+	output := f.runCommand(2, "grep hunter2 --at %d", leaked)
+	require.Contains(t, output, "other:1:hunter2\n")
+	require.NotContains(t, output, "password")
+	require.Equal(t, "other\n", f.runCommand(0, "grep -l hunter2"))
+}

@@ -134,6 +134,12 @@ func TestGrepAgreesWithGitWhileAgentsSaveAndIndexersFail(t *testing.T) {
 	indexers := c.ListNodes(cluster.Indexer)
 	for round, injectFault := range []func(){
 		func() {}, indexers[0].Kill, func() { indexers[0].Wipe(); indexers[0].Start(); c.WaitUntilHealthy() }, indexers[1].Kill,
+		func() { // the slots then move to a new group during these searches and the next
+			indexers[1].Start()
+			c.AddNode("indexer-3", cluster.Indexer)
+			c.AddNode("indexer-4", cluster.Indexer)
+		},
+		c.WaitUntilHealthy,
 	} {
 		previousCount := editCount.Load()
 		testcluster.WaitUntil(t, func() error {

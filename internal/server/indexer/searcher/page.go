@@ -9,7 +9,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/model/search"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -123,7 +122,7 @@ func (b *pageBuilder) searchBatch(ctx context.Context, candidates []searchindex.
 			return 0, apierror.New(apierror.Unavailable, "the search index has version %d of %q at position %d, but the slot has version %d",
 				candidate.Version, candidate.Path, b.selection.Position, file.Version)
 		}
-		if err := b.searchFile(ctx, file, candidate.HasFilter); err != nil {
+		if err := b.searchFile(ctx, file); err != nil {
 			return 0, err
 		}
 		if b.After, count = file.Path, count+1; b.byteCount >= b.maxBytes {
@@ -137,14 +136,11 @@ func (b *pageBuilder) addResult(result protocol.SearchResult) {
 	b.Results, b.byteCount = append(b.Results, result), b.byteCount+result.EstimateSize()
 }
 
-func (b *pageBuilder) searchFile(ctx context.Context, file *protocol.StoredFile, hasFilter bool) (err error) {
+func (b *pageBuilder) searchFile(ctx context.Context, file *protocol.StoredFile) (err error) {
 	defer transport.ReportComputation(ctx, file.Size)()
 	b.searcher.ReadFileCount.Add(1)
 	b.searcher.ReadByteCount.Add(file.Size)
-	decodeError := content.VisitDecoded(&file.Entry, file.Parts, hasFilter, func(data []byte) {
-		if !hasFilter && !b.selection.Condition.AdmitsFilter(b.shard.AddContent(&file.Entry, data)) {
-			return
-		}
+	decodeError := b.shard.VisitContent(file, b.selection.Condition, func(data []byte) {
 		err = b.pattern.VisitMatches(ctx, b.query, &file.Entry, data, func(match search.Match) bool {
 			if b.addResult(protocol.SearchResult{Match: match}); b.byteCount >= max(b.maxBytes, len(data)/maxPagesPerFile) {
 				b.AfterLine = match.Line

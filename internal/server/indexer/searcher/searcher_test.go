@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -102,15 +103,37 @@ func (m *modelStore) ReadLocalFiles(ctx context.Context, request *protocol.ReadF
 	return m.ReadFiles(ctx, request)
 }
 
-// writeFile deletes path if data is nil.
-func (m *modelStore) writeFile(path string, data []byte, mode change.Mode) protocol.SlotRow {
+func decodeFile(file protocol.StoredFile) []byte {
+	data, _ := content.DecodeParts(&file.Entry, nil, file.Parts) // the search reports a file that does not decode
+	return data
+}
+
+// drawDelta joins new text and any runs of base.
+func drawDelta(random *rand.Rand, base []byte) (data []byte, delta content.Part) {
+	var instructions []byte
+	for range 1 + random.IntN(3) {
+		literal, offset := searchtest.DrawText(random, random.IntN(3)), random.IntN(len(base)+1)
+		run := base[offset : offset+random.IntN(len(base)-offset+1)]
+		instructions = append(binary.AppendUvarint(instructions, uint64(len(literal))), literal...)
+		instructions = binary.AppendUvarint(binary.AppendUvarint(instructions, uint64(len(run))), uint64(offset))
+		data = slices.Concat(data, literal, run)
+	}
+	header := binary.AppendUvarint(append(binary.AppendUvarint(nil, uint64(len(data))), 0), uint64(len(instructions)))
+	return data, content.Part{Encoding: change.EncodingBaseDelta, Data: append(header, instructions...)}
+}
+
+// writeFile deletes path if data is nil. Without parts, it stores data whole.
+func (m *modelStore) writeFile(path string, data []byte, mode change.Mode, parts ...content.Part) protocol.SlotRow {
+	if parts == nil {
+		parts = []content.Part{{Data: data}}
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	tree, position := maps.Clone(m.trees[len(m.trees)-1]), uint64(len(m.trees))
 	m.trees = append(m.trees, tree)
 	row := protocol.SlotRow{Kind: protocol.PutRow, Key: path, Position: position, Status: change.StatusApplied, Mode: mode}
 	row.Size, row.SHA256 = uint64(len(data)), sha256.Sum256(data)
-	if tree[path] = (protocol.StoredFile{Entry: row.GetEntry(), Parts: []content.Part{{Data: data}}}); data == nil {
+	if tree[path] = (protocol.StoredFile{Entry: row.GetEntry(), Parts: parts}); data == nil {
 		row.Kind, row.BaseVersion = protocol.DeleteRow, m.trees[position-1][path].Version
 		delete(tree, path)
 	}
@@ -161,7 +184,7 @@ func scanNaively(tree map[string]protocol.StoredFile, request *protocol.SearchFi
 			!strings.HasSuffix(path, strings.TrimPrefix(request.Glob, "*")) {
 			continue
 		}
-		for index, line := range slices.Collect(bytes.Lines(file.Parts[0].Data)) {
+		for index, line := range slices.Collect(bytes.Lines(decodeFile(file))) {
 			if line = bytes.TrimSuffix(line, []byte("\n")); expression.Match(line) && request.FilesOnly {
 				matches = append(matches, search.Match{Path: path, Version: file.Version})
 				break
@@ -182,9 +205,9 @@ func drawRequest(random *rand.Rand, store *modelStore, path string) protocol.Sea
 		Prefix: []string{"", "", "a", "a/b"}[random.IntN(4)], Glob: []string{"", "", "", "*1"}[random.IntN(4)],
 	}
 	if file := store.getTree(request.Position)[path]; file.Size > 0 && random.IntN(2) == 0 {
-		lines := strings.Split(string(file.Parts[0].Data), "\n")
-		text := []rune(lines[len(lines)-1]) // the end of a file has its own code path
-		if text = text[max(len(text)-5-random.IntN(6), 0):]; len(text) > 0 {
+		text := []rune(string(decodeFile(file)))
+		text = text[:min(len(text), 1+random.IntN(len(text)*5/4+1))] // the end of a file has its own code path
+		if text = text[max(len(text)-4-random.IntN(30), 0):]; !slices.Contains(text, '\n') {
 			request.Pattern, request.IsFixed = strings.ToUpper(string(text)), true
 			if !request.IgnoreCase {
 				request.Pattern = string(text)
@@ -202,15 +225,22 @@ func TestSearchAgreesWithNaiveScan(t *testing.T) {
 		f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
 		f.pageBytes, f.pageDuration = 1<<random.IntN(14), []time.Duration{0, time.Hour}[random.IntN(2)]
 		f.Index = searchindex.New(f.store, []int64{1500, 5000, 1 << 30, 1 << 30}[random.IntN(4)])
+		var lastPath string
 		writeFile := func() protocol.SlotRow {
 			data, mode := append([]byte{}, searchtest.DrawText(random, random.IntN(1<<random.IntN(9)))...), change.ModeFile
-			switch random.IntN(8) {
+			lastPath = testPaths[random.IntN(1+random.IntN(len(testPaths)))]
+			switch base := f.store.getTree(f.store.GetHead(0).Position)[lastPath]; random.IntN(12) {
 			case 0:
 				data = nil
 			case 1:
 				mode = change.ModeSymlink
+			case 2, 3:
+			default:
+				if edited, delta := drawDelta(random, decodeFile(base)); len(edited) > 0 && base.Size > 0 {
+					return f.store.writeFile(lastPath, edited, mode, append(slices.Clone(base.Parts), delta)...)
+				}
 			}
-			return f.store.writeFile(testPaths[random.IntN(len(testPaths))], data, mode)
+			return f.store.writeFile(lastPath, data, mode)
 		}
 		runEvent := func() {
 			switch kind := random.IntN(100); {
@@ -234,17 +264,38 @@ func TestSearchAgreesWithNaiveScan(t *testing.T) {
 			for range random.IntN(6) {
 				runEvent()
 			}
-			path := testPaths[random.IntN(len(testPaths))]
 			if random.IntN(10) == 0 { // as after a copy of the slots, the index misses a row
-				path = writeFile().Key
+				writeFile()
 			}
-			request, eventCount := drawRequest(random, f.store, path), 0
+			request, eventCount := drawRequest(random, f.store, lastPath), 0
 			actual := f.collectMatches(request, func() {
 				if eventCount++; eventCount < 4 {
 					runEvent()
 				}
 			})
 			require.Equal(t, scanNaively(f.store.getTree(request.Position), &request), actual, "seed %d, %+v", seed, request)
+		}
+	}
+}
+
+func TestSearchFindsEveryRunOfAnEditedFile(t *testing.T) {
+	f, random, path := newFixture(t), rand.New(rand.NewPCG(1, 0)), testPaths[0]
+	var data []byte
+	var parts []content.Part
+	for step := range 300 {
+		var delta content.Part
+		if data, delta = drawDelta(random, data); step%5 == 0 {
+			data = searchtest.DrawText(random, 60)
+			delta, parts = content.Part{Data: data}, nil
+		}
+		parts = append(slices.Clone(parts), delta)
+		row := f.store.writeFile(path, append([]byte{}, data...), change.ModeFile, parts...)
+		f.appendRow(row)
+		for text := []rune(string(data)); len(text) >= 10 && step%5 != 2; text = text[3:] {
+			request := protocol.SearchFiles{Slots: testSlots, Position: row.Position}
+			if request.Query = (search.Query{Pattern: string(text[:10]), IsFixed: true, FilesOnly: true}); !slices.Contains(text[:10], '\n') {
+				require.Len(t, f.collectMatches(request, func() {}), 1, "step %d, pattern %q", step, request.Pattern)
+			}
 		}
 	}
 }
@@ -293,20 +344,24 @@ func TestIndexReadsOnlyCandidatesAndFreesItsMemory(t *testing.T) {
 
 func TestMutations(t *testing.T) {
 	const filter, shard, literals = "../searchindex/filter.go", "../searchindex/shard.go", "../../../model/search/literals.go"
+	const candidates, borrowed = "../searchindex/candidates.go", "../../../model/content/borrowed.go"
 	for name, mutation := range map[string]mutationtest.Mutation{
 		"last grams":     {Path: filter, Original: "len(text)-15", Replacement: "len(text)-12"},
 		"unfolded text":  {Path: filter, Original: "search.FoldText(data)", Replacement: "data"},
 		"optional part":  {Path: literals, Original: `append(children, newExactLiterals(""))`, Replacement: "children"},
 		"gap in rows":    {Path: shard, Original: "next.after > *through", Replacement: "false"},
-		"below floor":    {Path: shard, Original: " || selection.Position < s.floor", Replacement: ""},
-		"other version":  {Path: shard, Original: " && found.position == position", Replacement: ""},
+		"below floor":    {Path: candidates, Original: " || selection.Position < s.floor", Replacement: ""},
+		"other version":  {Path: candidates, Original: " && found.position == position", Replacement: ""},
+		"joined runs":    {Path: borrowed, Original: "edits = append(edits, Edit{run.start, run.start})", Replacement: ""},
+		"unfolded edit":  {Path: filter, Original: "search.FoldText(text)", Replacement: "text"},
+		"one edit":       {Path: candidates, Original: "found.ordinal - base.ordinal", Replacement: "1"},
 		"resumed file":   {Path: "page.go", Original: "b.query.StartAfterLine != 0 &&", Replacement: "false &&"},
-		"beyond through": {Path: shard, Original: " || selection.Position > s.getThrough()", Replacement: ""},
+		"beyond through": {Path: candidates, Original: " || selection.Position > s.getThrough()", Replacement: ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			command := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", "NaiveScan")
+			command := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", "^TestSearch")
 			output, _ := command.CombinedOutput() // the output tells a failed test from a failed build
-			require.Contains(t, string(output), "--- FAIL: TestSearchAgreesWithNaiveScan")
+			require.Contains(t, string(output), "--- FAIL: TestSearch")
 		})
 	}
 }

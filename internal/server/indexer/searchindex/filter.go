@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/model/search"
 )
 
@@ -14,7 +15,9 @@ const (
 	gramBytes = 4
 	// A filter is halved for as long as at most maxFillPercent of its bits are then set.
 	maxFillPercent = 45
-	maxFilterWords = 1 << 17
+	// Edits only add bits, so a filter is built anew at maxExtendedFillPercent.
+	maxExtendedFillPercent = 50
+	maxFilterWords         = 1 << 17
 	// Only the first maxLiteralBytes of a literal are tested.
 	maxLiteralBytes = 64
 )
@@ -91,8 +94,7 @@ func packFlags(flags []byte) []uint64 {
 	return words
 }
 
-// BuildFilter returns the filter of a file's content.
-func BuildFilter(data []byte) Filter {
+func buildFilter(data []byte) Filter {
 	buffer, flagCount := flagPool.Get().(*[]byte), 64*min(1<<bits.Len(uint(len(data)/48)), maxFilterWords)
 	defer flagPool.Put(buffer)
 	*buffer = append((*buffer)[:0], make([]byte, flagCount)...)
@@ -112,6 +114,33 @@ func BuildFilter(data []byte) Filter {
 		words = words[:half]
 	}
 	return slices.Clone(words)
+}
+
+// extendFilter returns a copy of base with the grams around the edits of decoded, or nil if those are unknown or too many.
+func extendFilter(base Filter, decoded content.Borrowed) Filter {
+	// A gram stands for up to three times its bytes before search.FoldText.
+	const marginBytes = 3 * 8
+	if !decoded.HasEdits {
+		return nil
+	}
+	filter, setCount := slices.Clone(base), 0
+	for _, edit := range decoded.Edits {
+		text := decoded.Data[max(edit.Start-marginBytes, 0):min(edit.End+marginBytes, len(decoded.Data))]
+		if len(text) > len(decoded.Data)/4+2*marginBytes {
+			return nil // buildFilter is faster
+		}
+		for _, hash := range listGrams(search.FoldText(text)) {
+			bit := locateFlag(hash)
+			filter[int(bit/64)&(len(filter)-1)] |= 1 << (bit % 64)
+		}
+	}
+	for _, word := range filter {
+		setCount += bits.OnesCount64(word)
+	}
+	if 100*setCount > maxExtendedFillPercent*64*len(filter) {
+		return nil
+	}
+	return filter
 }
 
 func (f Filter) containsAll(hashes []uint32) bool {
@@ -143,8 +172,8 @@ func NewCondition(pattern *search.Pattern) (condition Condition) {
 	return condition
 }
 
-// AdmitsFilter returns false only if the file of filter has no match.
-func (c Condition) AdmitsFilter(filter Filter) bool {
+// admitsFilter returns false only if the file of filter has no match.
+func (c Condition) admitsFilter(filter Filter) bool {
 	for _, clause := range c {
 		if filter != nil && !slices.ContainsFunc(clause, filter.containsAll) {
 			return false

@@ -30,16 +30,17 @@ func readSources(t testing.TB, glob string) (files [][]byte) {
 
 func TestFiltersOfRealFilesAreSmallAndSelective(t *testing.T) {
 	files := readSources(t, "net/http/*.go")
-	identifiers := regexp.MustCompile(`\b[a-z]{3,}[A-Z]\w{6,}`).FindAllString(string(slices.Concat(readSources(t, "go/types/[a-d]*.go")...)), -1)
+	otherSources := string(slices.Concat(readSources(t, "go/types/[a-d]*.go")...))
+	identifiers := regexp.MustCompile(`\b[a-z]{3,}[A-Z]\w{6,}`).FindAllString(otherSources, -1)
 	slices.Sort(identifiers)
 	var fileBytes, filterBytes, testCount, falseCount int
 	for _, data := range files {
-		filter, text := BuildFilter(data), strings.ToLower(string(data))
+		filter, text := buildFilter(data), strings.ToLower(string(data))
 		fileBytes, filterBytes = fileBytes+len(data), filterBytes+8*len(filter)
 		for _, identifier := range slices.Compact(slices.Clone(identifiers)) {
 			pattern, err := (&search.Query{Pattern: identifier}).CompilePattern()
 			require.NoError(t, err)
-			if isAdmitted := NewCondition(pattern).AdmitsFilter(filter); strings.Contains(text, strings.ToLower(identifier)) {
+			if isAdmitted := NewCondition(pattern).admitsFilter(filter); strings.Contains(text, strings.ToLower(identifier)) {
 				require.True(t, isAdmitted, identifier)
 			} else if testCount++; isAdmitted {
 				falseCount++
@@ -67,7 +68,7 @@ func BenchmarkBuildFilter(b *testing.B) {
 	b.SetBytes(int64(len(slices.Concat(files...))))
 	for b.Loop() {
 		for _, data := range files {
-			BuildFilter(data)
+			buildFilter(data)
 		}
 	}
 }

@@ -2,14 +2,12 @@ package searchindex
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/RaduBerinde/btreemap"
 
-	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/search"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -19,15 +17,15 @@ const (
 	// A replaced version stays for retainedCompactionCount compactions, for the searches that began before.
 	retainedCompactionCount = 30
 	// versionOverheadBytes estimates the memory of a version without its path and filter.
-	versionOverheadBytes = 96
-	// One listing holds the shard's lock for at most maxVisitCount paths.
-	maxVisitCount = 8192
-	treeDegree    = 32
+	versionOverheadBytes = 112
+	treeDegree           = 32
 )
 
 // version is one write of a path.
 type version struct {
 	position uint64
+	// ordinal exceeds that of the previous write by 1.
+	ordinal uint64
 	// hasText is false for a deletion, and for a file that is not searchable.
 	hasText  bool
 	filter   Filter
@@ -37,6 +35,14 @@ type version struct {
 // findAt returns the last of v and its predecessors through position, or nil.
 func (v *version) findAt(position uint64) *version {
 	for v != nil && v.position > position {
+		v = v.previous
+	}
+	return v
+}
+
+// findFiltered returns the last of v and its predecessors that has a filter, or nil.
+func (v *version) findFiltered() *version {
+	for v != nil && v.filter == nil {
 		v = v.previous
 	}
 	return v
@@ -161,6 +167,9 @@ func (s *Shard) applyBatch(next *batch) {
 		if _, added.previous, _ = s.files.ReplaceOrInsert(written.path, added); added.previous != nil || !added.hasText {
 			s.replacements = append(s.replacements, replacement{written.path, added.position})
 		}
+		if added.previous != nil {
+			added.ordinal = added.previous.ordinal + 1
+		}
 		s.byteCount.Add(int64(versionOverheadBytes + len(written.path)))
 	}
 	for slot := range next.slots.All() {
@@ -202,122 +211,27 @@ func (s *Shard) compact() {
 	}
 }
 
-// discardVersions removes the versions of path that no tree from s.floor on has.
+// discardVersions removes the versions of path that no tree from s.floor on has, except one whose filter a search can extend.
 func (s *Shard) discardVersions(path string) {
 	_, newest, _ := s.files.Get(path)
 	oldest := newest.findAt(s.floor)
 	if oldest == nil {
 		return
 	}
-	discarded := oldest.previous
+	discarded, base := oldest.previous, oldest.findFiltered()
+	if base == oldest || !oldest.hasText {
+		base = nil
+	}
 	if oldest == newest && !oldest.hasText {
 		discarded = oldest
 		s.files.Delete(path)
 	}
 	for ; discarded != nil; discarded = discarded.previous {
-		s.byteCount.Add(-int64(versionOverheadBytes + len(path) + 8*len(discarded.filter)))
-	}
-	oldest.previous = nil
-}
-
-// Candidate is a version that may have a match.
-type Candidate struct {
-	Path    string
-	Version uint64
-	// HasFilter means that the content was verified before.
-	HasFilter bool
-}
-
-// Selection describes the files of one search.
-type Selection struct {
-	Slots     cluster.SlotSet
-	Position  uint64
-	Prefix    string
-	Glob      search.Glob
-	Condition Condition
-}
-
-// ListCandidates returns up to maxCount candidates after a path, in order, and the path through which they are complete, or "" at the end.
-// It reports false if s lacks the selected tree.
-func (s *Shard) ListCandidates(selection *Selection, after string, maxCount int) (candidates []Candidate, through string, hasTree bool) {
-	s.mutex.RLock()
-	if s.getThrough() < selection.Position {
-		s.mutex.RUnlock()
-		s.mutex.Lock()
-		s.applyQueue()
-		s.mutex.Unlock()
-		s.mutex.RLock()
-	}
-	defer s.mutex.RUnlock()
-	if s.files == nil || selection.Position < s.floor || selection.Position > s.getThrough() {
-		return nil, "", false
-	}
-	stop, visitCount, hasOtherSlots := btreemap.Max[string](), 0, selection.Slots != s.slots
-	if selection.Prefix != "" {
-		after, stop = max(after, selection.Prefix+"/"), btreemap.LT(selection.Prefix+string('/'+1))
-	}
-	for path, newest := range s.files.Ascend(btreemap.GT(after), stop) {
-		if hasOtherSlots && !selection.Slots.Contains(cluster.GetPathSlot(path)) {
-			continue // it must not become through either, because another page may be incomplete there
-		}
-		live := newest.findAt(selection.Position)
-		if live != nil && live.hasText && selection.Condition.AdmitsFilter(live.filter) && selection.Glob.MatchPath(path) {
-			candidates = append(candidates, Candidate{path, live.position, live.filter != nil})
-		}
-		if visitCount++; visitCount == maxVisitCount || len(candidates) == maxCount {
-			return candidates, path, true
+		if discarded != base {
+			s.byteCount.Add(-int64(versionOverheadBytes + len(path) + 8*len(discarded.filter)))
 		}
 	}
-	return candidates, "", true
-}
-
-// findVersion needs s.mutex. It returns nil unless s has exactly that version.
-func (s *Shard) findVersion(path string, position uint64) *version {
-	if s.files == nil {
-		return nil
+	if oldest.previous = base; base != nil {
+		base.previous = nil
 	}
-	_, newest, _ := s.files.Get(path)
-	if found := newest.findAt(position); found != nil && found.position == position {
-		return found
-	}
-	return nil
-}
-
-// SelectCandidates is ListCandidates for files that the caller has listed in the store.
-func (s *Shard) SelectCandidates(selection *Selection, files []protocol.StoredFile) (candidates []Candidate) {
-	files = slices.DeleteFunc(files, func(file protocol.StoredFile) bool {
-		return !search.IsSearchable(file.Mode, file.Size) || !selection.Glob.MatchPath(file.Path)
-	})
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for index := range files {
-		var filter Filter
-		entry := &files[index].Entry
-		if found := s.findVersion(entry.Path, entry.Version); found != nil {
-			filter = found.filter
-		}
-		if selection.Condition.AdmitsFilter(filter) {
-			candidates = append(candidates, Candidate{entry.Path, entry.Version, filter != nil})
-		}
-	}
-	return candidates
-}
-
-// AddContent builds the filter of entry from its verified content, if s has that version and the memory. It returns that, or nil.
-func (s *Shard) AddContent(entry *change.Entry, data []byte) Filter {
-	s.mutex.RLock()
-	found := s.findVersion(entry.Path, entry.Version)
-	isNeeded := found != nil && found.filter == nil
-	s.mutex.RUnlock()
-	if !isNeeded || s.isOverBudget(filterBudgetPercent) {
-		return nil
-	}
-	filter := BuildFilter(data)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if found = s.findVersion(entry.Path, entry.Version); found != nil && found.filter == nil {
-		found.filter = filter
-		s.byteCount.Add(int64(8 * len(filter)))
-	}
-	return filter
 }
