@@ -35,7 +35,8 @@ func TestMaxAgeExpiresTheHistoryAndSurvivesARestore(t *testing.T) {
 	f.Run("retention", "set", "1s")
 	f.WaitForLeader().Kill()
 	f.waitForOldest(7)
-	require.Equal(t, "retention: none\noldest position: 7\nretained tree: position 2\nretained tree: position 5\n", f.Run("retention", "unset"))
+	require.Equal(t, "retention: none\noldest position: 7\nretained tree: position 2\nretained tree: position 5\n",
+		f.Run("retention", "unset"))
 	f.requireContent(2, "file", []byte("two\n"))
 	f.requireContent(7, "file", []byte("seven\n"))
 }
