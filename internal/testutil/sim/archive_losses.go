@@ -26,7 +26,7 @@ func loseObject(s *simulation) func() {
 	}
 	key := drawElement(s, keys)
 	s.log("the archive loses %s", key)
-	s.archive.losses[key] = objectLoss{s.now, s.drawChance(0.3)}
+	s.archive.losses[key], s.wasLost[key] = objectLoss{s.now, s.drawChance(0.3)}, true
 	return func() {
 		delete(s.archive.losses, key)
 		s.runPolls((*sequencing.Machine).PollScrub, func(*protocol.Progress) {}) // as the status advises

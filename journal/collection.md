@@ -1,7 +1,5 @@
 # Collection on the indexers
 
-**Not in the product.** Commit d47d5f4 has the code that this entry describes; the other commits that it names may not be in the history.
-
 ## Problem
 
 `gc --before N` must remove every expired byte from the archive's slot tables and from the indexers' disks, while saves, reads and checkpoints continue.
