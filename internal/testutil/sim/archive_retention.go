@@ -59,13 +59,22 @@ func (s *simulation) checkMaxAge() error {
 
 // startRedaction redacts one position. No client reads its path.
 func (s *simulation) startRedaction() {
-	head, start := s.observer.getHead(), s.now
+	head := s.observer.getHead()
 	if head == 0 {
 		return
 	}
 	position := head - s.random.Uint64N(min(head, 20))
 	request := &protocol.RedactionRequest{Redaction: cluster.Redaction{Path: "secret", From: position, Through: position, Head: head}}
 	redacted, generation := s.observer.history[position-1], uint64(0)
+	disks := map[*process]logStorage{}
+	for _, p := range s.listMembers() {
+		if storage, isLogServer := p.storage.(logStorage); isLogServer && p.shard == redacted.Shard {
+			disks[p] = storage
+		}
+	}
+	if s.newestView.Retention.Redactions.Contains("secret", position) {
+		clear(disks) // a server may have got an old disk since that redaction
+	}
 	s.pollLeader(func(leader *sequencing.Machine, finish func()) {
 		if generation == 0 {
 			leader.StartRedaction(request, func(retention *cluster.Retention, err error) {
@@ -78,7 +87,7 @@ func (s *simulation) startRedaction() {
 		leader.PollCollection(&protocol.ProgressRequest{Goal: generation}, func(progress *protocol.Progress, err error) {
 			if s.log("redact: %+v, %v", progress, err); err == nil && progress.WaitsFor == "" {
 				s.checkRedactedArchive(position, generation)
-				s.checkRedactedLogs(redacted, progress.UnpurgedNodes, start)
+				s.checkRedactedLogs(redacted, progress.UnpurgedNodes, disks)
 				finish()
 			}
 		})
@@ -104,11 +113,11 @@ func (s *simulation) checkRedactedArchive(position, generation uint64) {
 	}
 }
 
-// checkRedactedLogs skips a server that has started since start, because the leader cannot know whether its disk is an old one.
-func (s *simulation) checkRedactedLogs(redacted publishedChange, unpurged []cluster.Node, start time.Duration) {
+// checkRedactedLogs skips a server whose disk was replaced meanwhile, which the leader learns only from its next heartbeat.
+func (s *simulation) checkRedactedLogs(redacted publishedChange, unpurged []cluster.Node, disks map[*process]logStorage) {
 	for _, p := range s.listMembers() {
 		storage, isLogServer := p.storage.(logStorage)
-		if !isLogServer || p.shard != redacted.Shard || p.bootTime >= start {
+		if !isLogServer || storage != disks[p] {
 			continue
 		}
 		if slices.ContainsFunc(unpurged, func(node cluster.Node) bool { return node.Name == p.name }) {
