@@ -132,6 +132,7 @@ func TestRedactionRemovesASecretFromEveryRecordAndObject(t *testing.T) {
 	restored.checkLeak(saved)
 	require.Empty(t, restored.decodeSecret(compressibleSecret))
 	restored.Run("verify")
+	require.Contains(t, restored.sendRequest(http.StatusConflict, "POST", "/v1/redact?path=config&from=1&to=1", ""), "history_mismatch")
 }
 
 func TestRedactionSurvivesKills(t *testing.T) {

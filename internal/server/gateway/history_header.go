@@ -12,7 +12,7 @@ import (
 // needsHistoryHeader reports whether the pattern of a route is that of a tag write or of a collection.
 func needsHistoryHeader(pattern string) bool {
 	method, path, _ := strings.Cut(pattern, " ")
-	return method == http.MethodPut || method == http.MethodDelete || path == "/v1/gc"
+	return method == http.MethodPut || method == http.MethodDelete || path == "/v1/gc" || path == "/v1/redact"
 }
 
 // requireHistoryHeader wraps the handler of a write whose versions, positions or names may have been read in an earlier history.
