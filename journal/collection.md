@@ -48,4 +48,4 @@ The manifest records it for each partition, so an old disk is purged after its s
 **A third:** a collection may start once the previous checkpoint reaches N. A losing delta that was saved after that checkpoint, but before `gc`, then got no whole copy and lost its base.
 The steps now start from a checkpoint that began after `gc`, which costs at most one more attempt.
 
-The effect of a collection on the latency of saves and reads has not been measured. The work uses the pacer of compactions.
+The work uses the pacer of compactions. [redaction.md](redaction.md#times) has its effect on saves.

@@ -41,6 +41,17 @@ The mutant "shared packs kept" shows the difference.
 The clock runs before a retention is set, since the first one needs the earlier ages. Samples thin out to a sixteenth of their age: 30 days take under 400.
 A collection rewrites the oldest tree and purges every log server, so the leader starts one only when a position is a quarter of the retention, or an hour, overdue.
 
+## Times
+
+`cutlog dev` and `bench` on 4 cores of a busy machine; 50,000 files of 8 KiB, 1,000 edits/s for 20 s, one run each:
+
+| Beside the load | Its duration | Save-to-outcome p99 |
+| --- | --- | --- |
+| nothing, directly after the preload | | 178 ms |
+| `redact` of two versions, 15,000 positions apart | 4.2 s; the plan 0.1 s | 32 ms |
+| `gc --now` before the head | 32 s, half of it the indexers' purge | 38 ms |
+| nothing | | 37 ms |
+
 ## Bugs that the review of `sequence_expired` found
 
 Each reported a saved change as one that never appears, or the reverse: MCP's "nothing was saved", the receipt of `SaveWithRebase`, and in Python the wait for an outcome,
