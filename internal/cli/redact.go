@@ -14,7 +14,7 @@ func init() { registerCommand(groupRun, newRedactCommand) }
 
 func newRedactCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "redact PATH --from POSITION --to POSITION", Short: "Remove the content of a file's versions, permanently", Hidden: true,
+		Use: "redact PATH --from POSITION --to POSITION", Short: "Remove the content of a file's versions, permanently",
 		Args: cobra.ExactArgs(1),
 		Long: "Remove the content of every put of PATH in a range of positions, losers included. Positions, messages and hashes stay.\n" +
 			"The range must not have the current version. When the command returns, the content is not in the archive or on any\n" +

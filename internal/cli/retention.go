@@ -40,9 +40,7 @@ func newRetentionCommand() *cobra.Command {
 	setRetentionAction(show, func(ctx context.Context, sequencers *control.Client) (cluster.Retention, error) {
 		return sequencers.GetRetention(ctx)
 	})
-	command := newParentCommand("retention", "Set or show how long the history is kept", set, unset, show)
-	command.Hidden = true
-	return command
+	return newParentCommand("retention", "Set or show how long the history is kept", set, unset, show)
 }
 
 func setRetentionAction(command *cobra.Command, request func(context.Context, *control.Client) (cluster.Retention, error)) {
