@@ -50,7 +50,8 @@ func (s *simulation) raceWithCopy() {
 func (s *simulation) emptyArchive() {
 	s.runUntil(s.now + 2*maxLateDelay + s.scenario.limits.sequencer.CheckpointInterval)
 	s.waitUntil("the end of the last cycle", s.computeConvergenceTimeout(), func() error {
-		if s.findLeader().machine.(*sequencerMachine).GetStatus().Archive.LagSeconds > 0 || len(s.findLeader().tasks) > 0 {
+		leader := s.findLeader().machine.(*sequencerMachine)
+		if leader.GetStatus().Archive.LagSeconds > 0 || leader.IsWritingCheckpoint() || len(s.findLeader().tasks) > 0 {
 			return errors.New("the leader still uses the archive")
 		}
 		return nil

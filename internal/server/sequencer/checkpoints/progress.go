@@ -44,6 +44,9 @@ func (a *Archiver) DescribeCheckpointWait() string {
 	return cmp.Or(a.step, "the next checkpoint")
 }
 
+// IsInCycle is false between two cycles.
+func (a *Archiver) IsInCycle() bool { return a.step != "" }
+
 // DescribeCollectionWait returns "" if neither the last checkpoint nor a running node holds what generation has expired,
 // and no object of the archive holds what it, or an earlier one, has purged.
 func (a *Archiver) DescribeCollectionWait(generation uint64) string {
