@@ -124,6 +124,10 @@ func (r *archivedReadable) requestChunks(ctx context.Context, first, end uint64)
 	if isSequential && !r.cache.items.Contains(chunkKey{r.file, end + aheadCount/2}) {
 		return r.fetchMissingChunks(ctx, first, min(end+aheadCount, chunkCount))[:end-first]
 	}
+	// A second read of a chunk may be the start of a scan, which would otherwise wait for its second chunk.
+	if r.cache.items.Contains(chunkKey{r.file, end - 1}) {
+		return r.fetchMissingChunks(ctx, first, min(end+1, chunkCount))[:end-first]
+	}
 	return r.fetchMissingChunks(ctx, first, end)
 }
 
