@@ -192,7 +192,7 @@ def measure_reads(cluster: Cluster, file_count: int, first_position: int) -> dic
             lambda: cluster.count_lines(f"diff?from={positions[1]}&to={positions[1] + 1000}"),
             1,
         ),
-        "diff of half of the history": (lambda: cluster.count_lines(f"diff?from={positions[0]}&to={positions[2]}"), 1),
+        "diff of 40% of the history": (lambda: cluster.count_lines(f"diff?from={positions[0]}&to={positions[2]}"), 1),
         f"build of {file_count} files": (
             lambda: len(cluster.read_bytes(f"archive?at={positions[3]}&prefix=bench")) // 1024,
             file_count,
