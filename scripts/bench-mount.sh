@@ -9,12 +9,12 @@ cutlog=$(realpath "$1")
 project=$(cd "$(dirname "$0")/.." && pwd)
 scratch=$(mktemp -d "$(realpath "$2")/bench.XXXXXX")
 file_count=${FILE_COUNT:-500000} position_count=${POSITION_COUNT:-1000000} rate=${RATE:-20000} run_count=${RUN_COUNT:-3}
-trap 'kill $(jobs -p); wait; cat "$scratch/figures"; rm -rf "$scratch"' EXIT
+trap 'set +e; kill $(jobs -p); wait; rm -rf "$scratch"' EXIT
 cd "$scratch"
 export GIT_CONFIG_GLOBAL=/dev/null GOFLAGS=-buildvcs=false
 export GIT_AUTHOR_NAME=bench GIT_AUTHOR_EMAIL=bench@localhost GIT_COMMITTER_NAME=bench GIT_COMMITTER_EMAIL=bench@localhost
 
-print_figure() { printf '%-52s %7d %s\n' "$@" >>"$scratch/figures"; }
+print_figure() { printf '%-52s %7d %s\n' "$@" | tee -a "$scratch/figures" >&2; }
 
 # measure_command LABEL COMMAND... records the wall time.
 measure_command() {
@@ -59,15 +59,19 @@ export CUTLOG_SERVER CUTLOG_CACHE_DIR=$scratch/cache
 "$cutlog" import source.git --tag base
 
 # With -trimpath the build cache has every package. Without it, a new directory compiles those of the project.
-run_in copy go build -trimpath -o ../binary ./cmd/cutlog
-run_in copy go build -o ../binary ./cmd/cutlog
-for run in $(seq "$run_count"); do
-	for flag in -trimpath -trimpath=false; do
-		cp -r copy "copy-$run$flag" && rm binary
-		measure_command "go build $flag, local copy" run_in "copy-$run$flag" go build "$flag" -o ../binary ./cmd/cutlog
-		measure_command "mount until ready" start_mount "mount-$run$flag"
-		print_memory "memory, idle" VmRSS && rm binary
-		measure_command "go build $flag, fresh mount" run_in "mount-$run$flag" go build "$flag" -o ../binary ./cmd/cutlog
+builds=("-trimpath -o ../binary ./cmd/cutlog" ./client)
+for run in $(seq 0 "$run_count"); do
+	for index in 0 1; do
+		read -ra arguments <<<"${builds[index]}"
+		cp -r copy "copy-$run-$index" && rm -f binary
+		if ((run == 0)); then
+			run_in "copy-$run-$index" go build "${arguments[@]}"
+			continue
+		fi
+		measure_command "go build ${arguments[-1]}, local copy" run_in "copy-$run-$index" go build "${arguments[@]}"
+		measure_command "mount until ready" start_mount "mount-$run-$index"
+		print_memory "memory, idle" VmRSS && print_memory "memory, idle, without the shared binary" RssAnon && rm -f binary
+		measure_command "go build ${arguments[-1]}, fresh mount" run_in "mount-$run-$index" go build "${arguments[@]}"
 		stop_mount
 	done
 done
@@ -89,4 +93,4 @@ for run in $(seq "$run_count"); do
 	measure_command "sync across $position_count positions, with those edits" run_in "edited-$run" "$cutlog" sync
 	stop_mount
 done
-sort --stable --key=1.1,1.52 --field-separator='|' --output=figures figures
+sort --stable --key=1.1,1.52 --field-separator='|' figures

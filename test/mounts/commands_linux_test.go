@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 const fiveLines = "1\n2\n3\n4\n5\n"
@@ -87,6 +89,32 @@ func TestSyncInvalidatesKernelCaches(t *testing.T) {
 	require.Equal(t, "d/changed\n", mounted.runScript("rm log; touch built; cutlog sync --at 1 >/dev/null; find d/changed -newer built"))
 }
 
+// With this many cached directories, the mount finds the changed ones from the differences.
+func TestSyncAfterAWalkInvalidatesChangedDirectories(t *testing.T) {
+	expected := tree{}
+	for index := range 2000 {
+		expected[fmt.Sprintf("%d/%d/file", index%20, index)] = "old"
+	}
+	f := startFixture(t, expected)
+	mounted := f.startMount()
+	require.Equal(t, expected, mounted.readTree())
+	require.NoFileExists(t, mounted.getPath("2/2/added"))
+	f.SaveFiles("other", tree{"1/1/file": "new", "2/2/added": "new", "3/3/file": absent})
+	expected["1/1/file"], expected["2/2/added"] = "new", "new"
+	delete(expected, "3/3/file")
+	mounted.runCommand(0, "sync")
+	require.Equal(t, "newnew", mounted.readFile("1/1/file")+mounted.readFile("2/2/added"))
+	require.NoDirExists(t, mounted.getPath("3/3"))
+	require.Equal(t, expected, mounted.readTree())
+}
+
+func TestSyncKeepsTheWorkingDirectory(t *testing.T) {
+	f := startFixture(t, tree{"a/b/file": "1", "a/c/file": "1"})
+	mounted := f.startMount()
+	f.SaveFiles("other", tree{"a/b/file": absent, "a/c/file": absent})
+	require.Equal(t, "b\n", mounted.runScript("cd a/b; cutlog sync >/dev/null; cutlog changes; ls . >/dev/null; ls .."))
+}
+
 func TestAssertReadLosesIfAReadFileChanged(t *testing.T) {
 	f := startFixture(t, tree{"d/read": "1", "d/unread": "1", "edited": "1"})
 	mounted := f.startMount()
@@ -150,4 +178,22 @@ func TestMountRefusesUnsuitableDirectories(t *testing.T) {
 	mounted.stop()
 	require.Contains(t, f.RunIn(mounted.directory, 1, "changes").Stderr, "run `cutlog mount ")
 	require.Contains(t, f.RunIn("/", 1, "checkout", mounted.directory).Stderr, "cutlog mount")
+}
+
+func TestMountWithoutFUSENamesCheckout(t *testing.T) {
+	f := startFixture(t, tree{"file": "1"})
+	unshare := testcluster.FindProgram(t, "unshare")
+	if err := exec.Command(unshare, "--mount", "true").Run(); err != nil {
+		t.Skip("no mount namespace: ", err)
+	}
+	// The device is missing in the first case, and unusable in the second.
+	for _, setup := range []string{"mount -t tmpfs none /dev", "mount --bind /dev/null /dev/fuse"} {
+		directory := t.TempDir()
+		command := f.newScriptCommand(directory, setup+"; cutlog mount work || cutlog checkout work")
+		command.Path, command.Args = unshare, append([]string{"unshare", "--mount"}, command.Args...)
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Regexp(t, "FUSE is not available.*`cutlog checkout`", string(output))
+		require.Equal(t, tree{"work/file": "1"}, gittest.ReadTree(t, directory))
+	}
 }

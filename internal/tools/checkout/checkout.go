@@ -38,6 +38,8 @@ type Checkout struct {
 	// directory is the root as the user sees it. In a mount, root is the backing directory, and mountLock is set.
 	directory string
 	mountLock *mountlock.Lock
+	// mountedWorkingDirectory is the path of the working directory if that is below the mount point.
+	mountedWorkingDirectory string
 }
 
 // Settings are what a checkout remembers from its creation.
@@ -186,6 +188,7 @@ func openCheckout(directory string, open databaseOpener, mountLockPath string) (
 	} else if !mountlock.IsMounted(root) {
 		return openRoot(root, open)
 	}
+	workingDirectory, _ := os.Readlink("/proc/self/cwd") // after an error, it is outside the mount
 	lock, err := mountlock.Acquire(root, mountLockPath)
 	if err != nil {
 		return nil, err
@@ -195,6 +198,9 @@ func openCheckout(directory string, open databaseOpener, mountLockPath string) (
 		return nil, errors.Join(err, lock.Release())
 	}
 	checkout.directory, checkout.mountLock = root, lock
+	if path, isInside := strings.CutPrefix(workingDirectory, root+"/"); isInside && !strings.HasSuffix(path, " (deleted)") {
+		checkout.mountedWorkingDirectory = path
+	}
 	return checkout, nil
 }
 

@@ -32,6 +32,20 @@ type lazySurvey struct {
 	isKnown map[string]bool
 }
 
+// keepWorkingDirectory makes that directory local, so that it stays if the target lacks it. At an expired position it may not.
+func (l *lazySync) keepWorkingDirectory(ctx context.Context, store *client.Client) error {
+	directory := l.mountedWorkingDirectory
+	if directory == "" || l.hasPath(directory) {
+		return nil
+	}
+	if err := l.claimPaths(ctx, store, []string{directory}); isRemovedFromStore(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return localfs.CreateDirectories(l.root, directory)
+}
+
 func (l *lazySync) surveyTarget(ctx context.Context) (*lazySurvey, error) {
 	survey := &lazySurvey{listings: map[string]storedtree.Listing{}, files: map[string]client.Entry{}}
 	err := l.viewState(func(state *transaction) error {

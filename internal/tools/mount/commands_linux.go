@@ -94,7 +94,7 @@ func (f *fileSystem) reloadCheckout(mayHaveWritten bool) ([]notification, error)
 	} else if !mayHaveWritten {
 		return nil, nil
 	}
-	return f.revalidateNodes(f.overlay.Position != previousPosition), nil
+	return f.revalidateNodes(previousPosition), nil
 }
 
 func (f *fileSystem) listWriters() (writers []fileHandle) {

@@ -119,11 +119,13 @@ func (d *directoryNode) rememberAbsentName(name string) {
 type nodeTable struct {
 	nodes  map[uint64]*node
 	lastID uint64
+	// directoryCount leaves out the root.
+	directoryCount int
 }
 
 func newNodeTable() nodeTable {
 	root := &node{id: fuse.FUSE_ROOT_ID, directory: &directoryNode{children: map[string]*node{}}}
-	return nodeTable{map[uint64]*node{root.id: root}, root.id}
+	return nodeTable{nodes: map[uint64]*node{root.id: root}, lastID: root.id}
 }
 
 func (t *nodeTable) addNode(parent *node, name string, found object) *node {
@@ -132,6 +134,7 @@ func (t *nodeTable) addNode(parent *node, name string, found object) *node {
 	switch {
 	case found.isDirectory():
 		added.directory = &directoryNode{children: map[string]*node{}}
+		t.directoryCount++
 	case found.info != nil:
 		added.backingInode = localfs.GetInode(found.info)
 	default:
@@ -159,7 +162,9 @@ func (t *nodeTable) forgetNode(id, lookupCount uint64) {
 		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
 			forgotten.detach()
 			forgotten.removedFile.Close()
-			delete(t.nodes, id)
+			if delete(t.nodes, id); forgotten.directory != nil {
+				t.directoryCount--
+			}
 		}
 	}
 }

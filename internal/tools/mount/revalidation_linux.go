@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 const (
 	revalidationWorkerCount = 16
+	// listingDuration is about what one listing costs a revalidation (journal/mount.md).
+	listingDuration          = 300 * time.Microsecond
+	minDifferenceDirectories = 512
 	// timestampResolution allows for a file system whose timestamps are coarse.
 	timestampResolution = 2 * time.Second
 )
@@ -38,7 +42,8 @@ func sendNotifications(server *fuse.Server, notifications []notification) {
 // that still exists, because invalidating its entry would break getcwd(3) in every process below it.
 type revalidation struct {
 	*fileSystem
-	hasMoved bool
+	// mayHaveChanged reports whether a stored file below the directory may differ from the previous position.
+	mayHaveChanged func(directory string) bool
 
 	// The mutex of fileSystem guards the results.
 	notifications []notification
@@ -46,8 +51,8 @@ type revalidation struct {
 }
 
 // revalidateNodes detaches the outdated nodes. It needs namespaceLock.
-func (f *fileSystem) revalidateNodes(hasMoved bool) []notification {
-	run := &revalidation{fileSystem: f, hasMoved: hasMoved}
+func (f *fileSystem) revalidateNodes(previousPosition uint64) []notification {
+	run := &revalidation{fileSystem: f, mayHaveChanged: f.findChangedDirectories(previousPosition)}
 	f.mutex.Lock()
 	run.nextLevel = []*node{f.nodes[fuse.FUSE_ROOT_ID]}
 	f.mutex.Unlock()
@@ -62,6 +67,28 @@ func (f *fileSystem) revalidateNodes(hasMoved bool) []notification {
 		_ = group.Wait() // no worker fails
 	}
 	return run.notifications
+}
+
+// findChangedDirectories lists the differences while that is cheaper than listing each cached directory again.
+func (f *fileSystem) findChangedDirectories(previousPosition uint64) func(directory string) bool {
+	f.mutex.Lock()
+	directoryCount := f.directoryCount
+	f.mutex.Unlock()
+	if hasMoved := f.overlay.Position != previousPosition; !hasMoved || directoryCount < minDifferenceDirectories {
+		return func(string) bool { return hasMoved }
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, time.Duration(directoryCount)*listingDuration)
+	defer cancel()
+	isChanged := map[string]bool{}
+	for difference, err := range f.store.NewSnapshot(previousPosition).ListDifferences(ctx, f.overlay.Position, "") {
+		if err != nil {
+			return func(string) bool { return true }
+		}
+		for path := localfs.GetParentPath(difference.Path); !isChanged[path]; path = localfs.GetParentPath(path) {
+			isChanged[path] = true
+		}
+	}
+	return func(directory string) bool { return isChanged[directory] }
 }
 
 // revalidateDirectory invalidates every entry of a directory that it cannot list.
@@ -115,7 +142,7 @@ func (r *revalidation) compareChild(parent *node, name, path string, found objec
 	case cached == nil && found.isAbsent(), path == localfs.StateDirectory:
 	case cached == nil || !cached.matchesObject(found):
 		r.invalidateEntry(parent, name)
-	case cached.directory != nil && (r.hasMoved || found.info != nil || isKnownDirectory):
+	case cached.directory != nil && (r.mayHaveChanged(path) || found.info != nil || isKnownDirectory):
 		r.nextLevel = append(r.nextLevel, cached)
 	case cached.backingInode != 0 && r.commandStartTime.Sub(time.Unix(0, int64(localfs.GetChangeTime(found.info)))) < timestampResolution:
 		// A new file may have reused the inode number.

@@ -37,7 +37,16 @@ func Run(ctx context.Context, directory string, options Options) error {
 		return err
 	}
 	defer backing.Close()
-	defer removeUnusedBackingDirectory(directory)
+	if _, err := backing.Readdirnames(1); errors.Is(err, io.EOF) {
+		// A first mount that fails leaves the directory empty, so that `cutlog checkout` accepts it.
+		isReady, reportReady := false, options.ReportReady
+		options.ReportReady = func(position uint64) error { isReady = true; return reportReady(position) }
+		defer func() {
+			if !isReady {
+				_ = os.RemoveAll(filepath.Join(directory, localfs.StateDirectory)) // a later mount accepts a remainder
+			}
+		}()
+	}
 	store, err := prepareCheckout(ctx, localfs.GetDescriptorPath(backing), options)
 	if err != nil {
 		return err
@@ -141,13 +150,6 @@ func openBackingDirectory(directory string) (*os.File, error) {
 		return nil, errors.Join(fmt.Errorf("another `cutlog mount` is using %s: %w", directory, err), backing.Close())
 	}
 	return backing, nil
-}
-
-// removeUnusedBackingDirectory leaves the directory of a first mount that could not connect empty.
-func removeUnusedBackingDirectory(directory string) {
-	if syscall.Rmdir(filepath.Join(directory, mountlock.BackingPath)) == nil {
-		_ = syscall.Rmdir(filepath.Join(directory, localfs.StateDirectory)) // a remainder does no harm
-	}
 }
 
 // prepareCheckout connects, and creates or resumes the lazy checkout in backingDirectory.

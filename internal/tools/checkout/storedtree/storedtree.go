@@ -13,6 +13,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -67,6 +68,8 @@ func (t *Tree) GetPosition() uint64 { return t.snapshot.Position() }
 func (t *Tree) GetCachedListing(directory string) (_ Listing, isCached bool) {
 	if listing, isCached := t.listings.Get(directory); isCached || directory == "" {
 		return listing, isCached
+	} else if change.ValidatePath(directory) != nil {
+		return nil, true
 	}
 	siblings, isCached := t.GetCachedListing(localfs.GetParentPath(directory))
 	child := siblings.FindChild(directory)

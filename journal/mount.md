@@ -1,0 +1,31 @@
+# The mount
+
+A checkout of 2 million files is 8 GB for each agent. Compilers and editors need a directory, so the tree has to be lazy.
+A checkout's rules (merges, renames, withheld files, exactly-once saves) are 6,000 lines that took many rounds of bugs, and must not be written twice.
+
+## The seam
+
+| Option | For | Against |
+| --- | --- | --- |
+| A. A second implementation, on `filemerge`, `pathrules` and `pendingsave` | It sees every operation, and needs no scan. | Those packages are a tenth of the rules. Carried renames, deferred deletions, withheld files and the recovery of a killed sync would exist twice. |
+| B. The checkout's logic on a file system interface | One set of rules | About 40 operations (leases, exchanges, inodes, ACLs), and every step that iterates the records would still cost the whole tree. |
+| C. A sparse checkout, with a prefix for each touched file | No new state | A prefix cannot express a deleted directory, and `isSelected` is linear in the prefixes. |
+| D. A checkout that holds only the touched paths (chosen) | The commands, their output and their crash recovery are the same code. | The first edit of a file is a flushed transaction. `sync` cannot count the untouched files that changed. |
+
+Only D was built; the others were rejected by reading the code. D needed three hooks:
+
+1. The differences of a sync come from the target's listings of the local directories. So its cost does not depend on the positions that it crosses.
+2. "This directory has a tracked file" also consults one bucket, which says whether a directory still has a lazy file. The mount uses the same bucket instead of whiteouts for directories.
+3. A path in an argument is claimed first.
+
+Commands could run inside the mount's process, behind a socket. They run in their own instead, so flags, tokens, signals and output needed no protocol, and a killed command is the case that checkouts already recover from.
+The lock is a virtual file, so the kernel releases it after a kill and checks the user.
+
+## What went wrong
+
+- The mount deadlocked on itself at the first `mkdir`. The state's stamp resolved the symlinks of `/proc/self/fd/N`, which walks through the mount point. Such a process cannot be killed; only `umount -f` ends it, so the tests use `MNT_FORCE`.
+- The plan was to invalidate the root's entries after a sync. That unhashes the working directory of every process below them, and `getcwd` fails. The mount compares each cached entry instead, and keeps the directories that still exist.
+- A notification needs the directory's lock, which a delayed `create` holds. So the nodes are compared before the namespace is unlocked, and the kernel is notified afterwards. A request in between gets `ESTALE`, and the kernel repeats it.
+- The model found one difference in its first 33 seeds: a directory whose last lazy file left with a sync stayed behind, empty.
+- go-fuse's `fs` package moves an inode after `Rename` has returned, so a concurrent request can compute the old path. The mount uses the raw API, with one mutex for paths and the backing directory. This was decided from its source, not measured.
+- `posixtest`'s `FcntlFlockLocksFile` expects two record locks of one process to conflict. The mount leaves locks to the kernel, which follows POSIX.
