@@ -79,6 +79,8 @@ done
 start_mount walked
 measure_command "find, $file_count files" find walked -size +100M
 print_memory "memory, peak of that walk" VmHWM
+echo 1 | "$cutlog" put large/directory1/added --base-version 0 >/dev/null
+measure_command "sync across 1 position, after the walk" run_in walked "$cutlog" sync
 start_position=$("$cutlog" head --json | grep -o '"position":[0-9]*' | cut -d: -f2)
 "$cutlog" bench --agents 400 --rate "$rate" --duration $((position_count / rate))s --files 20000 --file-size 64 --verify=false >bench.log || cat bench.log
 position_count=$(($("$cutlog" head --json | grep -o '"position":[0-9]*' | cut -d: -f2) - start_position))

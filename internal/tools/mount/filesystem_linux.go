@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -119,7 +120,7 @@ func getCacheTimeout(path string) time.Duration {
 }
 
 // fillEntry gives the kernel one more reference to the node of found, which is the child name of parent at path.
-func (f *fileSystem) fillEntry(out *fuse.EntryOut, parent *node, name, path string, found object) *node {
+func (f *fileSystem) fillEntry(out *fuse.EntryOut, parent *node, name, path string, found object) {
 	child := parent.directory.children[name]
 	switch {
 	case child != nil && child.entry != nil && found.info != nil && f.isClaiming:
@@ -134,7 +135,6 @@ func (f *fileSystem) fillEntry(out *fuse.EntryOut, parent *node, name, path stri
 	f.fillAttributes(&out.Attr, child.id, found)
 	out.SetEntryTimeout(getCacheTimeout(path))
 	out.SetAttrTimeout(getCacheTimeout(path))
-	return child
 }
 
 func (f *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
@@ -249,18 +249,24 @@ func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.D
 			}
 			handle.names = append([]string{".", ".."}, names...)
 		}
-		return f.addEntries(out, parent, directory, handle.names, in.Offset)
+		return f.addEntries(out, in, directory, handle.names)
 	}))
 }
 
-func (f *fileSystem) addEntries(out *fuse.DirEntryList, parent *node, directory viewDirectory, names []string, offset uint64) error {
-	for index := offset; index < uint64(len(names)); index++ {
+// maxEntryOverheadBytes is the size of fuse_direntplus without its name, and the most padding.
+const maxEntryOverheadBytes = int(unsafe.Sizeof(fuse.EntryOut{})) + 24 + 7
+
+// addEntries checks the space first, because fillEntry assumes that the kernel gets the entry.
+func (f *fileSystem) addEntries(out *fuse.DirEntryList, in *fuse.ReadIn, directory viewDirectory, names []string) error {
+	parent := f.nodes[in.NodeId]
+	for index := int(in.Offset); uint(index) < uint(len(names)); index++ {
 		name := names[index]
-		path, entry := localfs.JoinPath(directory.path, name), fuse.DirEntry{Name: name, Off: index + 1, Mode: syscall.S_IFDIR, Ino: parent.id}
-		if name == "." || name == ".." {
-			if out.AddDirLookupEntry(entry) == nil {
-				break
-			}
+		path, entry := localfs.JoinPath(directory.path, name), fuse.DirEntry{Name: name, Off: uint64(index + 1)}
+		if len(out.Bytes())+maxEntryOverheadBytes+len(name) > int(in.Size) {
+			break
+		} else if name == "." || name == ".." {
+			entry.Mode, entry.Ino = syscall.S_IFDIR, parent.id
+			out.AddDirLookupEntry(entry)
 			continue
 		}
 		found, err := directory.findObject(path)
@@ -268,18 +274,12 @@ func (f *fileSystem) addEntries(out *fuse.DirEntryList, parent *node, directory 
 			return nil // the next request starts with this name
 		} else if err != nil {
 			return err
-		} else if found.isAbsent() {
-			continue
+		} else if !found.isAbsent() {
+			var lookup fuse.EntryOut
+			f.fillEntry(&lookup, parent, name, path, found)
+			entry.Mode, entry.Ino = lookup.Mode, lookup.Ino
+			*out.AddDirLookupEntry(entry) = lookup
 		}
-		var lookup fuse.EntryOut
-		child := f.fillEntry(&lookup, parent, name, path, found)
-		entry.Mode, entry.Ino = lookup.Mode, child.id
-		added := out.AddDirLookupEntry(entry)
-		if added == nil {
-			f.forgetNode(child.id, 1)
-			break
-		}
-		*added = lookup
 	}
 	return nil
 }

@@ -6,7 +6,6 @@ package mount
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/civet-labs/cutlog/client"
@@ -28,8 +27,6 @@ type Options struct {
 	ReportError func(error)
 }
 
-var errNoFUSE = errors.New("FUSE is not available")
-
 func newNoFUSEError(cause error) error {
-	return fmt.Errorf("%w (%w); use `cutlog checkout`, with --prefix for a part of the tree", errNoFUSE, cause)
+	return fmt.Errorf("FUSE is not available (%w); use `cutlog checkout`, with --prefix for a part of the tree", cause)
 }

@@ -14,7 +14,8 @@ import (
 
 const (
 	revalidationWorkerCount = 16
-	// listingDuration is about what one listing costs a revalidation (journal/mount.md).
+	// One listing costs a revalidation about listingDuration, or the differences of positionsPerListing positions (journal/mount.md).
+	positionsPerListing      = 16
 	listingDuration          = 300 * time.Microsecond
 	minDifferenceDirectories = 512
 	// timestampResolution allows for a file system whose timestamps are coarse.
@@ -74,8 +75,9 @@ func (f *fileSystem) findChangedDirectories(previousPosition uint64) func(direct
 	f.mutex.Lock()
 	directoryCount := f.directoryCount
 	f.mutex.Unlock()
-	if hasMoved := f.overlay.Position != previousPosition; !hasMoved || directoryCount < minDifferenceDirectories {
-		return func(string) bool { return hasMoved }
+	positionCount := max(f.overlay.Position, previousPosition) - min(f.overlay.Position, previousPosition)
+	if positionCount == 0 || directoryCount < minDifferenceDirectories || positionCount > uint64(directoryCount)*positionsPerListing {
+		return func(string) bool { return positionCount > 0 }
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, time.Duration(directoryCount)*listingDuration)
 	defer cancel()
