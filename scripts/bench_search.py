@@ -80,20 +80,35 @@ class Benchmark:
         command = [*pinning, options.binary, "bench", "--profile", "campaign", *flags.split()]
         return subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
 
-    def run_campaign(self, name: str, run_searches: Callable[[float], list[float]]) -> tuple[float, list[float]]:
-        """Return the servers' CPU time, and the results of run_searches, which gets its deadline."""
+    def get_search_totals(self) -> tuple[float, float]:
+        """Return the seconds and the bytes of the indexers' searches."""
+        seconds = self.sum_indexer_metric("cutlog_indexer_search_seconds_total")
+        return seconds, self.sum_indexer_metric("cutlog_indexer_search_bytes_total")
+
+    def describe_cost(self, start_totals: tuple[float, float], search_count: int) -> str:
+        seconds, byte_count = (
+            (b - a) / search_count for a, b in zip(start_totals, self.get_search_totals(), strict=True)
+        )
+        index_bytes = self.sum_indexer_metric("cutlog_indexer_search_index_bytes")
+        return f"each runs {seconds:.3f} s on the indexers and reads {byte_count / 1e6:.0f} MB; index {index_bytes / 1e6:.0f} MB"
+
+    def run_campaign(self, name: str, run_searches: Callable[[float], list[float]]) -> None:
+        """run_searches gets its deadline, and returns the durations of its searches."""
         campaign = self.start_campaign(self.options.seconds)
         assert campaign.stderr is not None
         next(line for line in campaign.stderr if line.startswith("ready"))
         start_seconds, deadline = self.get_server_seconds(), time.monotonic() + self.options.seconds
+        start_totals = self.get_search_totals()
         durations = run_searches(deadline)
         time.sleep(max(deadline - time.monotonic(), 0))
         cpu_seconds = self.get_server_seconds() - start_seconds
         report: dict[str, Any] = json.loads(campaign.communicate()[0])
         text = f"{name}: servers {cpu_seconds:.1f} CPU-s; saves p99 {report['outcome_ms']['p99']:.1f} ms"
         text += f", reads p99 {report['reads']['edit_read']['latency_ms']['p99']:.1f} ms"
-        self.record_figure(text + (f"; searches {format_distribution(durations, 's')}" if durations else ""))
-        return cpu_seconds, durations
+        if durations:
+            text += f"\n  searches {format_distribution(durations, 's')}; {self.describe_cost(start_totals, len(durations))}"
+        self.record_figure(text)
+        self.search_files(self.identifiers[0])  # the next load starts with current filters
 
     def search_periodically(self, deadline: float, interval: float) -> list[float]:
         durations: list[float] = []
@@ -125,7 +140,7 @@ class Benchmark:
         thread_count = len(os.sched_getaffinity(0))
         ripgrep = ["rg", "--no-ignore", "--no-unicode", "--line-number", "--no-heading", f"--threads={thread_count}"]
         durations: tuple[list[float], list[float]] = [], []
-        start_seconds = self.get_server_seconds()
+        start_totals = self.get_search_totals()
         for pattern in patterns:
             outputs = []
             for index, command in enumerate([[self.options.binary, "grep", pattern], [*ripgrep, pattern, "bench"]]):
@@ -139,7 +154,7 @@ class Benchmark:
         self.record_figure(
             f"{name}: cutlog {statistics.median(durations[0]):.3f} s, rg {statistics.median(durations[1]):.3f} s;"
             f" {statistics.median(ratios):.1f} times as fast ({ratios[0]:.1f} to {ratios[-1]:.1f});"
-            f" servers {(self.get_server_seconds() - start_seconds) / len(patterns):.3f} CPU-s each"
+            f" {self.describe_cost(start_totals, len(patterns))}"
         )
 
     def run_all(self) -> None:
@@ -147,20 +162,16 @@ class Benchmark:
         (self.directory / "tree").mkdir()
         with subprocess.Popen([self.options.binary, "archive", "bench"], stdout=subprocess.PIPE) as archive:
             subprocess.run(["tar", "-x", "-C", self.directory / "tree"], stdin=archive.stdout, check=True)
-        start_seconds, duration = self.get_server_seconds(), self.search_files(self.identifiers[0])
-        self.record_figure(
-            f"first search: {duration:.2f} s, {self.get_server_seconds() - start_seconds:.1f} CPU-s;"
-            f" {self.sum_indexer_metric('cutlog_indexer_search_bytes_total') / 1e6:.0f} MB read,"
-            f" index {self.sum_indexer_metric('cutlog_indexer_search_index_bytes') / 1e6:.0f} MB"
-        )
+        subprocess.run([self.options.binary, "backup", "--timeout", "3m"], check=True)  # the first checkpoint is large
+        duration = self.search_files(self.identifiers[0])
+        self.record_figure(f"first search: {duration:.2f} s; {self.describe_cost((0, 0), 1)}")
         self.compare_with_ripgrep("rare identifier", self.random.sample(self.identifiers, 15))
         self.compare_with_ripgrep("no literal", SCAN_PATTERNS)
-        idle_seconds, _ = self.run_campaign("saves, no search", lambda _: [])
-        for interval in 1, 5:
-            self.search_files(self.identifiers[0])
-            name = f"saves, a search every {interval} s"
-            seconds, durations = self.run_campaign(name, partial(self.search_periodically, interval=interval))
-            self.record_figure(f"  {(seconds - idle_seconds) / len(durations):.2f} CPU-s for each search")
+        self.run_campaign("saves, no search", lambda _: [])
+        for interval in 0.2, 1, 5:
+            self.run_campaign(
+                f"saves, a search every {interval} s", partial(self.search_periodically, interval=interval)
+            )
         self.run_campaign("saves, 100 agents search", lambda end: self.search_with_agents(end, 0))
         self.run_campaign("saves, no search", lambda _: [])
         self.run_campaign("saves, 95 agents search and 5 scan", lambda end: self.search_with_agents(end, 0.05))
@@ -171,7 +182,7 @@ def main() -> None:
     parser.add_argument("binary", type=os.path.abspath)
     parser.add_argument("--files", type=int, default=500_000)
     parser.add_argument("--rate", type=int, default=2000, help="saves per second")
-    parser.add_argument("--seconds", type=int, default=16, help="the duration of each load")
+    parser.add_argument("--seconds", type=int, default=11, help="the duration of each load")
     parser.add_argument("--listen", default="127.0.0.1:7430")
     parser.add_argument("--load-cores", help="for taskset")
     options = parser.parse_args()

@@ -19,7 +19,7 @@ const (
 	// SearchPageBytes is the size at which the page of a whole range ends. Its last match may exceed it.
 	SearchPageBytes = 32 << 10
 	// searchHedgeDelay is long, because another member may first have to build its filters.
-	searchHedgeDelay = 500 * time.Millisecond
+	searchHedgeDelay = time.Second
 )
 
 // SearchFiles asks for the matches of Query in Slots at a published position.

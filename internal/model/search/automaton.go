@@ -24,6 +24,8 @@ const (
 	freeStepCount, maxStepsPerByte = 20_000_000, 64
 	// Creating a state costs as much as stateStepCount visits of an instruction.
 	stateStepCount = 128
+	// Beyond freeStateCount states, only a line that has the literals of the pattern adds transitions.
+	freeStateCount = 256
 	// windowBytes of text are divided among laneCount lanes.
 	windowBytes, laneCount = 4 << 10, 4
 )
@@ -36,6 +38,7 @@ var errTooExpensive = apierror.New(apierror.LimitExceeded,
 // automaton is a DFA that decides whether a line matches, and that builds its states on first use.
 // Package regexp has no DFA, and is too slow for a scan of a tree (journal/search.md).
 type automaton struct {
+	pattern *Pattern
 	program *syntax.Prog
 	// table has the transitions on ASCII bytes, and runeTransitions the others.
 	table           []uint32
@@ -58,8 +61,9 @@ type runeTransition struct {
 	character rune
 }
 
-func newAutomaton(program *syntax.Prog) *automaton {
-	a := &automaton{program: program, stepCredit: freeStepCount, isVisited: make([]bool, len(program.Inst))}
+func newAutomaton(pattern *Pattern) *automaton {
+	program := pattern.program
+	a := &automaton{pattern: pattern, program: program, stepCredit: freeStepCount, isVisited: make([]bool, len(program.Inst))}
 	a.resetStates()
 	return a
 }
@@ -216,7 +220,7 @@ func (a *automaton) findMatch(ctx context.Context, text []byte) (int, error) {
 	if text[length-1] != '\n' {
 		length++ // the last line of a file ends as if it had an LF
 	}
-	for offset := 0; ; {
+	for offset, checkedEnd := 0, 0; ; {
 		for table := a.table; offset < len(text); offset++ {
 			next := table[state+uint32(text[offset])]
 			if next < startState {
@@ -236,6 +240,14 @@ func (a *automaton) findMatch(ctx context.Context, text []byte) (int, error) {
 			next = a.table[state+uint32(character)]
 		} else {
 			next = a.runeTransitions[runeTransition{state, character}]
+		}
+		if next == unknownState && len(a.keys) > freeStateCount && offset >= checkedEnd && offset < len(text) {
+			if checkedEnd = findLineEnd(text, offset); !a.pattern.hasLiterals(text[bytes.LastIndexByte(text[:offset], '\n')+1 : checkedEnd]) {
+				if state, offset = startState, checkedEnd; offset == len(text) {
+					return -1, nil
+				}
+				continue
+			}
 		}
 		if next == unknownState {
 			if next = a.addTransition(state, character); a.stepCredit < 0 {

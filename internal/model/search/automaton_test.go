@@ -28,10 +28,12 @@ func listMatches(t *testing.T, query Query, data []byte) (matches []Match, _ err
 }
 
 func TestMatchesAndClausesAgreeWithRegexp(t *testing.T) {
-	lowerASCII := regexp.MustCompile("[A-Z]+")
 	for seed := range uint64(1500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		query := Query{Pattern: searchtest.DrawPattern(random), IgnoreCase: random.IntN(4) == 0}
+		if seed%10 == 0 { // this exceeds freeStateCount
+			query.Pattern = "[aeb].{12}" + query.Pattern
+		}
 		pattern, err := query.CompilePattern()
 		require.NoError(t, err)
 		reference := regexp.MustCompile(query.FormatExpression())
@@ -43,11 +45,8 @@ func TestMatchesAndClausesAgreeWithRegexp(t *testing.T) {
 					continue
 				}
 				expected = append(expected, Match{Path: "a", Line: uint64(index + 1), Text: string(line)})
-				folded := string(lowerASCII.ReplaceAllFunc(FoldText(line), bytes.ToLower))
-				for _, clause := range pattern.Clauses {
-					if !slices.ContainsFunc(clause, func(literal string) bool { return strings.Contains(folded, literal) }) {
-						t.Fatalf("seed %d: %q matches %q without a literal of %q", seed, reference, line, clause)
-					}
+				if !pattern.hasLiterals(line) {
+					t.Fatalf("seed %d: %q matches %q without the literals %q", seed, reference, line, pattern.Clauses)
 				}
 			}
 			require.NoError(t, pattern.VisitMatches(t.Context(), &query, &change.Entry{Path: "a"}, data, func(match Match) bool {
@@ -113,7 +112,10 @@ func TestExponentialPattern(t *testing.T) {
 	matches, err := listMatches(t, query, append(slices.Clone(data[:30_000]), ending...)) // this discards the states several times
 	require.NoError(t, err)
 	require.Len(t, matches, 1)
-	_, err = listMatches(t, query, data)
+	matches, err = listMatches(t, query, data)
+	require.NoError(t, err, "a line without the literal c needs no states")
+	require.Empty(t, matches)
+	_, err = listMatches(t, query, append([]byte("c"), data...))
 	require.ErrorIs(t, err, apierror.LimitExceeded)
 
 	pattern, _ := query.CompilePattern()

@@ -34,6 +34,21 @@ func foldRune(character rune) string {
 	return string(FoldText([]byte(string(character))))
 }
 
+// hasLiterals reports whether line meets p.Clauses.
+func (p *Pattern) hasLiterals(line []byte) bool {
+	if len(p.Clauses) == 0 {
+		return true
+	}
+	folded := bytes.Clone(FoldText(line))
+	for index, character := range folded {
+		if 'A' <= character && character <= 'Z' {
+			folded[index] += 'a' - 'A'
+		}
+	}
+	isInLine := func(literal string) bool { return bytes.Contains(folded, []byte(literal)) }
+	return !slices.ContainsFunc(p.Clauses, func(clause []string) bool { return !slices.ContainsFunc(clause, isInLine) })
+}
+
 // literals describes the folded matches of an expression. The zero value says nothing about them.
 type literals struct {
 	// exact, if not nil, has every match.

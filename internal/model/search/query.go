@@ -166,7 +166,7 @@ func (p *Pattern) VisitMatches(ctx context.Context, query *Query, entry *change.
 	}
 	machine, isPooled := p.automata.Get().(*automaton)
 	if !isPooled {
-		machine = newAutomaton(p.program)
+		machine = newAutomaton(p)
 	}
 	err := machine.visitLines(ctx, data, func(start, end int) bool {
 		if match.IsBinary || query.FilesOnly {

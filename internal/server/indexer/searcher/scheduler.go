@@ -33,8 +33,8 @@ type scheduler struct {
 	recentFetches, oldFetches *semaphore.Weighted
 	progress                  transport.QueueProgress
 	// budget counts microseconds of work.
-	budget        *rate.Limiter
-	lastWriteTime atomic.Int64
+	budget                      *rate.Limiter
+	lastWriteTime, workDuration atomic.Int64
 }
 
 func newScheduler() *scheduler {
@@ -63,6 +63,7 @@ func (s *scheduler) hasRecentSaves() bool {
 
 // releaseProcessor returns count permits once the budget covers workDuration.
 func (s *scheduler) releaseProcessor(count int64, workDuration time.Duration) {
+	s.workDuration.Add(int64(workDuration))
 	var delay time.Duration
 	if now := time.Now(); s.hasRecentSaves() {
 		delay = s.budget.ReserveN(now, min(int(workDuration.Microseconds()), s.budget.Burst())).DelayFrom(now)

@@ -92,6 +92,11 @@ func (s *Searcher) Run(ctx context.Context) error {
 	return nil
 }
 
+// GetWorkSeconds returns how long pages have held a processor.
+func (s *Searcher) GetWorkSeconds() float64 {
+	return time.Duration(s.scheduler.workDuration.Load()).Seconds()
+}
+
 // AppendRows is that of the index. Searches also yield to the saves that it reports.
 func (s *Searcher) AppendRows(slots cluster.SlotSet, after, through uint64, rows []protocol.SlotRow) {
 	if s.Index.AppendRows(slots, after, through, rows); len(rows) > 0 {
