@@ -90,7 +90,8 @@ class Benchmark:
             (b - a) / search_count for a, b in zip(start_totals, self.get_search_totals(), strict=True)
         )
         index_bytes = self.sum_indexer_metric("cutlog_indexer_search_index_bytes")
-        return f"each runs {seconds:.3f} s on the indexers and reads {byte_count / 1e6:.0f} MB; index {index_bytes / 1e6:.0f} MB"
+        text = f"each runs {seconds:.3f} s on the indexers and reads {byte_count / 1e6:.0f} MB"
+        return f"{text}; index {index_bytes / 1e6:.0f} MB"
 
     def run_campaign(self, name: str, run_searches: Callable[[float], list[float]]) -> None:
         """run_searches gets its deadline, and returns the durations of its searches."""
@@ -106,7 +107,8 @@ class Benchmark:
         text = f"{name}: servers {cpu_seconds:.1f} CPU-s; saves p99 {report['outcome_ms']['p99']:.1f} ms"
         text += f", reads p99 {report['reads']['edit_read']['latency_ms']['p99']:.1f} ms"
         if durations:
-            text += f"\n  searches {format_distribution(durations, 's')}; {self.describe_cost(start_totals, len(durations))}"
+            text += f"\n  searches {format_distribution(durations, 's')}; "
+            text += self.describe_cost(start_totals, len(durations))
         self.record_figure(text)
         self.search_files(self.identifiers[0])  # the next load starts with current filters
 

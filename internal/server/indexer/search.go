@@ -48,7 +48,8 @@ func (h *searchHandler) ReadFiles(ctx context.Context, request *protocol.ReadFil
 
 func (h *searchHandler) ListLocalFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
 	page, _, err := h.store.ReadTree(ctx, request)
-	if errors.Is(err, slotstore.ErrNeedsArchive) {
+	// A load of the index has not waited for its position, and must not list a tree that a collection has removed since.
+	if err != nil || h.GetRetention().CheckTree(request.Position) != nil {
 		return nil, searcher.ErrNotLocal
 	}
 	return page, err

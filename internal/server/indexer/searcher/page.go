@@ -75,12 +75,13 @@ func (b *pageBuilder) fillPage(ctx context.Context) error {
 
 // readStore tries readLocal, and otherwise gives up the processor for read.
 func readStore[Request, Response any](
-	ctx context.Context, b *pageBuilder, request *Request, readLocal, read func(context.Context, *Request) (*Response, error),
+	ctx context.Context, held *permits, fetches *semaphore.Weighted, request *Request,
+	readLocal, read func(context.Context, *Request) (*Response, error),
 ) (*Response, error) {
 	runtime.Gosched() // the runtime would preempt this goroutine only after 10 ms
 	response, err := readLocal(ctx, request)
 	if errors.Is(err, ErrNotLocal) {
-		err = b.permits.runFetch(ctx, b.fetches, func() (err error) {
+		err = held.runFetch(ctx, fetches, func() (err error) {
 			response, err = read(ctx, request)
 			return err
 		})
@@ -94,7 +95,7 @@ func (b *pageBuilder) listCandidates(ctx context.Context, after string) (_ []sea
 		return candidates, through, nil
 	}
 	b.fetches = b.searcher.scheduler.oldFetches
-	page, err := readStore(ctx, b, &protocol.ReadTree{
+	page, err := readStore(ctx, &b.permits, b.fetches, &protocol.ReadTree{
 		Slots: b.selection.Slots, Position: b.selection.Position, Prefix: b.selection.Prefix, After: after, MaxPageBytes: listingBytes,
 	}, b.searcher.store.ListLocalFiles, b.searcher.store.ListFiles)
 	if err != nil {
@@ -111,7 +112,7 @@ func (b *pageBuilder) searchBatch(ctx context.Context, candidates []searchindex.
 	for index := range candidates {
 		request.Files[index].Path = candidates[index].Path
 	}
-	response, err := readStore(ctx, b, request, b.searcher.store.ReadLocalFiles, b.searcher.store.ReadFiles)
+	response, err := readStore(ctx, &b.permits, b.fetches, request, b.searcher.store.ReadLocalFiles, b.searcher.store.ReadFiles)
 	if err != nil {
 		return 0, err
 	}

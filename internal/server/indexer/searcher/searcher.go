@@ -69,13 +69,29 @@ type compiledPattern struct {
 func New(lifetime context.Context, store Store) *Searcher {
 	patterns, _ := lru.New[string, compiledPattern](maxPatternCount) // fails only for a size below 1
 	s := &Searcher{
-		Index: searchindex.New(store, maxIndexBytes), lifetime: lifetime, store: store, scheduler: newScheduler(), patterns: patterns,
+		lifetime: lifetime, store: store, scheduler: newScheduler(), patterns: patterns,
 		pageDuration: 20 * time.Millisecond, pageBytes: protocol.SearchPageBytes,
 	}
+	s.Index = searchindex.New(scheduledTree{store, s.scheduler}, maxIndexBytes)
 	retention := store.GetRetention()
 	s.purgeGeneration = retention.PurgeGeneration
 	s.PurgedGeneration.Store(retention.Generation)
 	return s
+}
+
+// scheduledTree makes the loads of the index share the permits of the pages.
+type scheduledTree struct {
+	Store
+	scheduler *scheduler
+}
+
+func (t scheduledTree) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
+	held := permits{scheduler: t.scheduler}
+	defer held.releaseAll()
+	if err := held.acquireProcessor(ctx); err != nil {
+		return nil, err
+	}
+	return readStore(ctx, &held, t.scheduler.oldFetches, request, t.ListLocalFiles, t.Store.ListFiles)
 }
 
 // Run maintains the index until ctx ends.
