@@ -25,6 +25,7 @@ So one CPU-second allows a search to read 4% of the bytes, and to spend well und
 the previous one, so four ranges of lines advance together without a branch; only a range that ends in a match or an unknown transition is scanned again.
 The DFA also gives "too expensive" a meaning: more than 64 steps of building states for each byte of text.
 At first that refused `\w+.{0,60}Error.{40}zz`, which is a reasonable pattern. Now, beyond 256 states, only a line with the pattern's literals may add any.
+`[a-m].{60}[0-9]{5}\d` is still refused.
 
 `git grep` reports an empty line after a file's last LF for `^$`. That is not copied. Its treatment of CR is, so that `x$` means the same in both.
 
@@ -53,11 +54,11 @@ only three bytes of a gram, and read 3.2% where the model said 1.4%. Setting bit
 
 ## Which structure
 
-| Design | Cost of a search for a rare identifier | Cost of a save |
+| Design | A search for a rare identifier in 100,000 files | Cost of a save |
 | --- | --- | --- |
-| A. Scan all content | 5.0 to 5.6 ns for each byte: about 30 CPU-s at 500,000 files | none |
-| B. List the slot store's rows, and look up a cache of filters by version | the candidates, and a merge of the rows for every file | none |
-| **C. Keep the paths and their recent versions in memory, beside the filters** | the candidates, and 0.12 µs for each file, which is the filter's cache misses | one B-tree update, only after the first search |
+| A. Scan all content | 6.3 to 7.5 s on the indexers | none |
+| B. List the slot store's rows, and look up a cache of filters by version | 0.26 s; 66 ms of latency | none |
+| **C. Keep the paths and their recent versions in memory, beside the filters** | 0.09 s; 24 ms of latency. The filters' cache misses take 0.12 µs for each file | one B-tree update, only after the first search |
 | D. Build each filter when its version arrives | as C, and never a backlog | about 1 ms on each member, against 1.5 ms for all of a save today |
 
 C serves the last 30 s, B earlier positions, and A whatever has no filter. D cannot stay within 5%.

@@ -46,13 +46,15 @@ func (h *searchHandler) ReadFiles(ctx context.Context, request *protocol.ReadFil
 	return h.readFiles(ctx, request)
 }
 
+// ListLocalFiles leaves every failure to ListFiles, because a load of the index has not waited for its position.
 func (h *searchHandler) ListLocalFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
-	page, _, err := h.store.ReadTree(ctx, request)
-	// A load of the index has not waited for its position, and must not list a tree that a collection has removed since.
-	if err != nil || h.GetRetention().CheckTree(request.Position) != nil {
-		return nil, searcher.ErrNotLocal
-	}
-	return page, err
+	return readRetained(ctx, h.slotReader, func(ctx context.Context, retention *cluster.Retention) (*protocol.TreePage, error) {
+		page, _, err := h.store.ReadTree(ctx, request)
+		if err != nil || retention.CheckTree(request.Position) != nil {
+			return nil, searcher.ErrNotLocal
+		}
+		return page, nil
+	})
 }
 
 func (h *searchHandler) ReadLocalFiles(ctx context.Context, request *protocol.ReadFiles) (*protocol.Files, error) {
