@@ -45,3 +45,7 @@ A pass can outlast the points that it began with, so its failures are only suspe
 - A check reads every page of the catalog in turn. At 30 nights that is about 25,000 requests, which each `backup` waits for; with damage, as many for each point.
 - At 16 MiB/s a pass covers 1.4 TB a day.
 - A loss that no node can repair also prevents the repair of later ones, and stops compaction, `gc` and `redact` until the object is back.
+
+## Found by the simulator
+
+Seed 665 corrupted a checkpoint that had its marker but was not committed. `backup --verify` read only the committed one, and succeeded. A requested pass now starts when no checkpoint is prepared.

@@ -23,8 +23,7 @@ func TestBackupRebuildsEachDeletedObject(t *testing.T) {
 	f.saveVersions(2)
 	f.backUp()
 	for index := range 5 {
-		f.saveVersions(1)
-		added := f.backUp()
+		added := f.saveAndBackUp(1)
 		sortBySize(t, added)
 		require.NoError(t, os.Remove(added[index]))
 		f.backUp()
@@ -38,8 +37,7 @@ func TestBackupRebuildsEachDeletedObject(t *testing.T) {
 func TestVerifyFindsAndRepairsCorruptObjects(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	f.saveVersions(3)
-	for _, path := range append(f.backUp(), f.listObjects("markers")...) {
+	for _, path := range append(f.saveAndBackUp(3), f.listObjects("markers")...) {
 		if info, err := os.Stat(path); err == nil {
 			require.NoError(t, os.WriteFile(path, make([]byte, info.Size()), 0o600))
 		}

@@ -39,11 +39,16 @@ func (f *fixture) saveVersions(count int) {
 	}
 }
 
-// backUp returns the paths of the packs that the backup adds.
-func (f *fixture) backUp(flags ...string) []string {
+func (f *fixture) backUp(flags ...string) {
 	f.t.Helper()
-	earlier := f.listObjects("packs")
 	require.Equal(f.t, fmt.Sprintln(f.position), f.Run(append([]string{"backup"}, flags...)...))
+}
+
+// saveAndBackUp returns the paths of the new packs.
+func (f *fixture) saveAndBackUp(count int) []string {
+	earlier := f.listObjects("packs")
+	f.saveVersions(count)
+	f.backUp()
 	return slices.DeleteFunc(f.listObjects("packs"), func(path string) bool { return slices.Contains(earlier, path) })
 }
 

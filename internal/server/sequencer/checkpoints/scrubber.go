@@ -70,7 +70,9 @@ func (s *scrubber) getNextID() uint64 {
 
 func (s *scrubber) startCheck() {
 	a := s.archiver
-	startsPass := s.startedID < s.requestedID || s.pass == nil && a.Now >= s.nextPassAt
+	// A prepared checkpoint may have had its marker before the request, so the pass must include it.
+	isRequested := s.startedID < s.requestedID && !a.hasUnfinishedCommit()
+	startsPass := isRequested || s.startedID >= s.requestedID && s.pass == nil && a.Now >= s.nextPassAt
 	if s.isCheckCurrent && !startsPass && s.checkedNumber >= s.backupNumber || a.Now < s.retry.retryAt {
 		return
 	}
@@ -208,7 +210,7 @@ func (a *Archiver) PollScrub(goal uint64) *protocol.Progress {
 	progress := &protocol.Progress{Goal: goal, Position: a.marked.Head.Position}
 	switch pass := s.pass; {
 	case !a.State.HasCheckpoint() || s.checkedID >= goal:
-	case a.marked.Number == 0:
+	case a.marked.Number == 0 || s.startedID < goal && a.hasUnfinishedCommit():
 		progress.WaitsFor = a.DescribeCheckpointWait()
 	case a.State.Damage.IsCopyPending:
 		progress.WaitsFor = a.describeRestoreWait()

@@ -132,3 +132,22 @@ func TestCheckpointsAndTrimmingContinueIfNoNodeHasACopy(t *testing.T) {
 	h.backUp(10)
 	require.Zero(t, h.waitForLeader().env.State.Damage)
 }
+
+func TestScrubReadsACheckpointWhoseMarkerIsBeingWritten(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.backUp(3)
+	h.failRequests(buckettest.Delete, "markers/")
+	h.requestCut(1, 5)
+	h.waitUntil("the marker exists", func() bool { return h.readMarker().Head.Position == 5 })
+	h.bucket.GetObjects()[h.findStateKey(h.readMarker())][0]++
+	request := protocol.ProgressRequest{}
+	for range 20 {
+		progress, err := callLeader(h, (*Machine).PollScrub, request)
+		require.NoError(t, err)
+		require.NotEmpty(t, progress.WaitsFor)
+		request.Goal = progress.Goal
+		h.advanceTime(100 * time.Millisecond)
+	}
+	h.bucket.SetFaults(nil)
+	h.waitUntil("the damage is known", func() bool { return len(h.waitForLeader().env.State.Damage.CorruptFiles) > 0 })
+}
