@@ -38,7 +38,7 @@ type devCluster struct {
 }
 
 // startCluster returns a cluster that must be removed, also with an error.
-func startCluster(ctx context.Context, binary string) (c *devCluster, err error) {
+func startCluster(ctx context.Context, binary string, arguments ...string) (c *devCluster, err error) {
 	c = new(devCluster)
 	if c.directory, err = os.MkdirTemp("", "cutlog-bench."); err != nil {
 		return c, err
@@ -46,7 +46,7 @@ func startCluster(ctx context.Context, binary string) (c *devCluster, err error)
 	dataDirectory := filepath.Join(c.directory, "cluster")
 	dev := exec.Command(binary, "dev", "--data-dir", dataDirectory, "--listen", "127.0.0.1:0", "--debug", "--resolvers", "2",
 		"--archive", "file://"+c.getArchiveDirectory(), "--disk-limit", *diskLimit)
-	dev.Stderr = os.Stderr
+	dev.Args, dev.Stderr = append(dev.Args, arguments...), os.Stderr
 	output, err := dev.StdoutPipe()
 	if err = errors.Join(err, c.startProcess(dev)); err != nil {
 		return c, err
@@ -75,10 +75,14 @@ func (c *devCluster) startProcess(process *exec.Cmd) error {
 	return err
 }
 
-func (c *devCluster) remove() {
+func (c *devCluster) stopProcesses() {
 	for _, process := range c.processes {
 		_ = errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait()) // it may have exited
 	}
+}
+
+func (c *devCluster) remove() {
+	c.stopProcesses()
 	_ = os.RemoveAll(c.directory)
 }
 

@@ -26,6 +26,7 @@ var (
 	probeDuration    = flag.Duration("probe-duration", 25*time.Second, "length of each measurement; it should exceed the checkpoint interval")
 	profileDirectory = flag.String("profiles", "", "existing directory for the nodes' last heap profiles")
 	diskLimit        = flag.String("disk-limit", "2GiB", "the most that each node stores; the archive is not limited")
+	measuresRestore  = flag.Bool("restore", false, "finally restore the cluster from its archive")
 	loadTimeout      = flag.Duration("load-timeout", 160*time.Second, "time after which no further name saves")
 )
 
@@ -59,7 +60,13 @@ func runBenchmark(ctx context.Context, binary string) error {
 		remaining -= time.Since(startTime)
 		result["agent names"], result["changes"] = float64(load.usedNameCount), float64(load.usedNameCount**changeCount)
 		log.Printf("%d names have saved; this stage took %v", load.usedNameCount, time.Since(startTime).Round(time.Second))
-		for _, measure := range []func(context.Context, figures) error{load.measureLatency, target.measureNodes, target.measureCheckpoint} {
+		// The names save as fast as the cluster allows, which leaves a backlog of uploads that has nothing to do with their number.
+		for range 2 {
+			if _, err := target.client.Backup(ctx); err != nil {
+				return err
+			}
+		}
+		for _, measure := range []func(context.Context, figures) error{load.measureLatency, target.measureCheckpoint, target.measureNodes} {
 			if err := measure(ctx, result); err != nil {
 				return err
 			}
@@ -69,5 +76,22 @@ func runBenchmark(ctx context.Context, binary string) error {
 	for _, name := range slices.Sorted(maps.Keys(results[1])) {
 		fmt.Printf("%-36s %12.1f %12.1f %6.2f\n", name, results[0][name], results[1][name], results[1][name]/results[0][name])
 	}
-	return target.printRestartTimes(ctx)
+	if err := target.printRestartTimes(ctx); err != nil || !*measuresRestore {
+		return err
+	}
+	return printRestoreTime(ctx, binary, target, load)
+}
+
+// printRestoreTime also verifies the epochs and next sequences of some names in the restored cluster.
+func printRestoreTime(ctx context.Context, binary string, source *devCluster, load *workload) error {
+	source.stopProcesses()
+	startTime := time.Now()
+	restored, err := startCluster(ctx, binary, "--restore", "file://"+source.getArchiveDirectory())
+	defer restored.remove()
+	if err != nil {
+		return err
+	}
+	fmt.Printf("a restored cluster is ready after %.1f s\n", time.Since(startTime).Seconds())
+	load.client = restored.client
+	return load.measureLatency(ctx, figures{})
 }
