@@ -30,7 +30,7 @@ These cases were suspected at f23ab09, but nobody had tried them, or they had no
 | An export's branch is a symbolic ref | [Bug](bug-export-moves-a-branch-in-use.md), fixed. |
 | An import with `log.diffMerges` set | [Bug](bug-import-keeps-a-deleted-file.md), fixed. |
 | **Growth** | |
-| Sequencers keep every agent | [Bug](bug-memory-grows-with-agent-names.md), open; resolvers do too. |
+| Sequencers keep every agent | So did resolvers. [Fixed](idle-agents.md). |
 | The memory of a backfill | Tried without a find by an independent tester (a model) of limits and scale: 383 MiB, and 281 MiB for 600,000 segments. |
 | Latency rises with the history's length | Tried without a find by that tester: a p99 of at most 51 ms over 6 million saves. |
 | HTTP clients with unbounded pools [collapse](overload.md) | It had not repeated, and was not tried again. |
