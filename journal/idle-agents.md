@@ -62,6 +62,8 @@ There were three copies of each log, in the rule, the ordering and the recent ou
 | The idle logs inside the snapshot | Each snapshot would rewrite every name. |
 | Append-only pages by log ID, which the snapshot names | Chosen. IDs are dense, so the index takes 16 bytes for 64 logs, a new agent needs no read, and agents that began together share pages. |
 
+A map with a mutex replaced the slice of logs. `BenchmarkPipeline`, alternately, took 7,156, 7,401 and 7,332 ns of CPU for a change before, and 7,943, 7,618 and 7,363 after. A read of an idle log from the page cache takes 11 µs.
+
 Pages have no index by name. Subscriptions know their log ID, and send it. A lookup by name alone, for an agent that is not in memory, now asks the agent's slot.
 
 ## What still grows with names
