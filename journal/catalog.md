@@ -83,5 +83,5 @@ The other two columns in docs/performance-reads.md were measured before that cha
 ## What failed
 
 - **A rewrite outlives the pages of its checkpoint.** The first run on S3 failed with a missing page: the background rewrite read its catalog lazily, and the next checkpoint had replaced the page. The model test
-  had missed it, because its leader shared the node's cache. Reading each slot's newest entry first was not enough, since a set of slots can return to an older subtree. The job now caches the newest path of each subtree.
+  had missed it, because its leader shared the node's cache. Reading each slot's newest entry first was not enough, since a set of slots can return to an older subtree. The cache could also evict a page. The rewrite now pins the newest path of each subtree.
 - **A listing for each slot** made the slot store's model test twice as slow. Comparing sets of slots without copying them recovered a part of that. A store with all 1,024 slots still lists its catalog 1,024 times for a page.

@@ -37,6 +37,9 @@ func (s Store) ReadCatalog(ctx context.Context, target checkpoint.Checkpoint, kn
 
 // readPage returns an immutable page.
 func (s Store) readPage(ctx context.Context, file checkpoint.File) (*checkpoint.Page, error) {
+	if page := s.PinnedPages[file]; page != nil {
+		return page, nil
+	}
 	if s.pages != nil {
 		if page, isCached := s.pages.Get(file); isCached {
 			return page, nil
@@ -52,13 +55,16 @@ func (s Store) readPage(ctx context.Context, file checkpoint.File) (*checkpoint.
 	return page, nil
 }
 
-// CacheNewestPages reads the pages of subtree that the addition of a later entry replaces.
-func (s Store) CacheNewestPages(ctx context.Context, subtree checkpoint.PageReference) error {
-	page, err := s.readPage(ctx, subtree.File)
-	if err != nil || len(page.Children) == 0 {
-		return err
+// ReadNewestPages returns the pages of subtree that the addition of a later entry replaces.
+func (s Store) ReadNewestPages(ctx context.Context, subtree checkpoint.PageReference) (map[checkpoint.File]*checkpoint.Page, error) {
+	pages := map[checkpoint.File]*checkpoint.Page{}
+	for file := subtree.File; ; {
+		page, err := s.readPage(ctx, file)
+		if pages[file] = page; err != nil || len(page.Children) == 0 {
+			return pages, err
+		}
+		file = page.Children[len(page.Children)-1].File
 	}
-	return s.CacheNewestPages(ctx, page.Children[len(page.Children)-1])
 }
 
 // listingItem is an entry, or a page that a listing has yet to read.

@@ -2,8 +2,10 @@ package slotstore
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 )
@@ -58,11 +60,11 @@ func (j *archiveJob) advanceRewrite() error {
 		slices.Contains(j.Catalog.Root.Entries, s.rewrite.reservation)
 	if !isReserved {
 		s.stopRewrite()
-		// The rewrite outlives the pages that the next checkpoints replace.
-		if err := j.view.readSubtrees(j.ctx, j.Slots, j.view.store.CacheNewestPages); err != nil {
+		view, err := j.pinNewestPages()
+		if err != nil {
 			return err
 		}
-		s.rewrite = j.startRewrite()
+		s.rewrite = j.startRewrite(view)
 	}
 	current := s.rewrite
 	ctx, cancel := context.WithTimeout(j.ctx, s.limits.maxRewriteWait)
@@ -86,12 +88,26 @@ func (j *archiveJob) advanceRewrite() error {
 	return nil
 }
 
-func (j *archiveJob) startRewrite() *rewrite {
+// pinNewestPages returns a copy of the job's view that keeps the pages of its slots that later checkpoints replace.
+func (j *archiveJob) pinNewestPages() (*archiveView, error) {
+	var mutex sync.Mutex
+	pinned := *j.view
+	pinned.store.PinnedPages = map[checkpoint.File]*checkpoint.Page{}
+	return &pinned, j.view.readSubtrees(j.ctx, j.Slots, func(ctx context.Context, subtree checkpoint.PageReference) error {
+		pages, err := j.view.store.ReadNewestPages(ctx, subtree)
+		mutex.Lock()
+		defer mutex.Unlock()
+		maps.Copy(pinned.store.PinnedPages, pages)
+		return err
+	})
+}
+
+func (j *archiveJob) startRewrite(view *archiveView) *rewrite {
 	ctx, cancel := context.WithCancel(context.Background())
 	started := &rewrite{cancel: cancel, done: make(chan struct{}), reservation: checkpoint.Entry{
 		Kind: checkpoint.Reservation, Slots: j.Slots, File: checkpoint.File{Pack: checkpoint.Pack{Attempt: j.Attempt, Nonce: rand.Uint64()}},
 	}}
-	background := j.store.newArchiveJob(ctx, j.Job, j.view, &started.edit)
+	background := j.store.newArchiveJob(ctx, j.Job, view, &started.edit)
 	go func() {
 		defer close(started.done)
 		for slots := range divideSlots(background.Slots) {
