@@ -45,7 +45,10 @@ func FinishRestore(t testing.TB, invoke func(arguments ...string) Result, absent
 	WaitUntil(t, func() (err error) {
 		status := invoke("status")
 		match := finishRestorePattern.FindStringSubmatch(status.Stdout)
-		hasExpectedReports := strings.Contains(status.Stdout, "no report from "+strings.Join(absentNames, ", ")) == (len(absentNames) > 0)
+		hasExpectedReports := !strings.Contains(status.Stdout, "no report from ")
+		if len(absentNames) > 0 { // the semicolon excludes a longer list, which has nodes that are still starting
+			hasExpectedReports = strings.Contains(status.Stdout, "no report from "+strings.Join(absentNames, ", ")+";")
+		}
 		if match != nil && hasExpectedReports && invoke(strings.Fields(match[1])...).ExitCode == 0 {
 			lastPosition, err = strconv.ParseUint(match[2], 10, 64)
 			require.NoError(t, err)
