@@ -106,3 +106,10 @@ The facts decide it: the lines that either side removed are dropped from all thr
 | **Record the position through which upstream has taken the exports** | Chosen. Exports are cumulative, so one number serves. For the others, only a file whose version is older than the export may change. |
 
 Every import and revert after a `gc` first failed with `sequence_expired`, because both wait for the outcome of their agent's last change.
+
+## A large squash
+
+The import of a squash of 120,000 saves into 500,000 files spent half of its time in three runs of `git fast-import`, each of which wrote every changed path into a tree.
+Two of them rebuilt the export's own tree. The import now starts from whichever tree needs fewer edits, and leaves out the stored files that the base has.
+On 3 cores of a shared machine, alternately, a dry run took 20.6 and 19.7 s before, and 13.6 and 12.1 s after, with the same changes. It was not measured on 2,000,000 files.
+What remains is eight comparisons or listings of the whole tree at 0.7 s each, and reading the 120,000 stored files.

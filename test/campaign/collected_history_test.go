@@ -70,10 +70,13 @@ func TestImportRefusesToUndoEditsAfterAnExportThatIsGone(t *testing.T) {
 	f.runCommand(0, "export . --branch second")
 	f.squashWithoutTrailers("second")
 	f.runCommand(0, "import .")
+	f.commitEdits(tree{"b": "4"})
+	f.runCommand(0, "import .")
 	f.SaveFiles("agent", tree{"a": text + "agent\n"})
 	f.collectHistory()
 	f.commitEdits(tree{"a": "upstream\n" + text, "c": "1"})
-	f.requireTreeAfterImport("", tree{"a": "upstream\n" + text + "agent\n", "old": other, "b": "3", "c": "1"})
+	f.repository = f.createClone("--depth=2")
+	f.requireTreeAfterImport("", tree{"a": "upstream\n" + text + "agent\n", "old": other, "b": "4", "c": "1"})
 }
 
 func TestExportContinuesABranchWhosePositionsWereCollected(t *testing.T) {

@@ -277,3 +277,19 @@ func TestImportEndsWhileAnAgentSavesItsFileWithoutPause(t *testing.T) {
 	require.Zero(t, exitCode, output)
 	require.Equal(t, tree{"a": "upstream\n" + text + added, "b": "2"}, f.readStore())
 }
+
+func TestImportOfALargeSquashKeepsLaterEdits(t *testing.T) {
+	original, exported := campaigntest.GenerateManyFiles(1100, "original"), campaigntest.GenerateManyFiles(1100, "exported")
+	f := startGitFixture(t, original)
+	f.SaveFiles("agent", exported)
+	f.runCommand(0, "export . --branch night")
+	f.runGit("merge", "--squash", "night")
+	f.commitEdits(tree{"d00/f0000": original["d00/f0000"], "upstream": "1"})
+	edits := tree{"d01/f0001": original["d01/f0001"], "d02/f0002": absent, "d03/f0003": "edited"}
+	f.SaveFiles("agent", edits)
+	maps.Copy(exported, edits)
+	delete(exported, "d02/f0002")
+	exported["upstream"] = "1"
+	f.runCommand(0, "import .")
+	require.Equal(t, exported, f.readStore())
+}

@@ -48,6 +48,20 @@ func parseDifference(attributes, path string) (sides [2]File, _ error) {
 	return sides, nil
 }
 
+// ListDifferences collects StreamDifferences for two trees. options are those of `git diff-tree`.
+func (r *Repository) ListDifferences(ctx context.Context, oldTree, newTree string, options ...string) (differences [][2]File, _ error) {
+	if oldTree == newTree {
+		return nil, nil
+	}
+	for sides, err := range r.StreamDifferences(ctx, "", append(options, oldTree, newTree, "--")...) {
+		if err != nil {
+			return nil, err
+		}
+		differences = append(differences, sides)
+	}
+	return differences, nil
+}
+
 // ListTreeDifferences returns the old and the new version of each file that differs.
 func (r *Repository) ListTreeDifferences(ctx context.Context, oldTree, newTree string) (removed, added []File, err error) {
 	for sides, err := range r.StreamDifferences(ctx, "", oldTree, newTree, "--") {

@@ -199,11 +199,12 @@ func (l Lineage) ListImportsSinceReplace() []protocol.ImportRecord {
 	return l.Imports
 }
 
-// FindSettledPosition returns the greatest position that the import of one of commits has settled. isRecorded is false
-// if only earlier releases made those imports.
+// FindSettledPosition returns the greatest position that an import of one repository has settled. isRecorded is false if only
+// earlier releases have imported it. commits are those of its imports that a clone has; root records identify the others.
 func (l Lineage) FindSettledPosition(commits []string) (position uint64, isRecorded bool) {
 	for _, record := range l.Imports {
-		if settled, exists := l.Settlements[record.Commit]; exists && slices.Contains(commits, record.Commit) {
+		hasSameRoots := func(commit string) bool { return slices.Equal(l.RootCommits[commit], l.RootCommits[record.Commit]) }
+		if settled, exists := l.Settlements[record.Commit]; exists && slices.ContainsFunc(commits, hasSameRoots) {
 			position, isRecorded = max(position, settled), true
 		}
 	}

@@ -176,10 +176,8 @@ func (m *Merger) addRenameSources(ctx context.Context, paths map[string]bool, ol
 		return paths, nil
 	}
 	extended, hasNewPath := maps.Clone(paths), false
-	for sides, err := range m.StreamDifferences(ctx, "", "--diff-filter=AD", oldTree, newTree, "--") {
-		if err != nil {
-			return nil, err
-		}
+	differences, err := m.ListDifferences(ctx, oldTree, newTree, "--diff-filter=AD")
+	for _, sides := range differences {
 		if path := sides[0].Path; sides[0].Mode != 0 {
 			extended[path] = true
 		} else if paths[path] {
@@ -187,23 +185,24 @@ func (m *Merger) addRenameSources(ctx context.Context, paths map[string]bool, ol
 		}
 	}
 	if hasNewPath {
-		return extended, nil
+		return extended, err
 	}
-	return paths, nil
+	return paths, err
 }
 
 // advanceBase returns base with each file of export whose changes a commit of upstream has.
 func (m *Merger) advanceBase(ctx context.Context, base, export string, upstream *upstreamHistory) (string, error) {
-	var advanced, pending []gitrepo.File
-	fileCounts := map[int]int{}
-	for sides, err := range m.StreamDifferences(ctx, "", base, export, "--") {
-		if err != nil {
-			return "", err
-		}
+	differences, err := m.ListDifferences(ctx, base, export)
+	if err != nil {
+		return "", err
+	}
+	var pending []gitrepo.File
+	isAdvanced, fileCounts := map[string]bool{}, map[int]int{}
+	for _, sides := range differences {
 		file, writes := sides[1], upstream.listWrites(sides[1].Path)
 		// A deletion may be half of a rename, so only a merge shows that both sides mean the same.
 		if index := slices.IndexFunc(writes, func(write upstreamWrite) bool { return write.file == file }); index >= 0 && file.Mode != 0 {
-			advanced, upstream.baseIndexes[file.Path] = append(advanced, file), writes[index].commitIndex
+			isAdvanced[file.Path], upstream.baseIndexes[file.Path] = true, writes[index].commitIndex
 		} else if len(writes) > 0 {
 			pending = append(pending, file)
 		}
@@ -228,12 +227,12 @@ func (m *Merger) advanceBase(ctx context.Context, base, export string, upstream 
 		pending = slices.DeleteFunc(pending, func(file gitrepo.File) bool {
 			isContained := upstream.listWrites(file.Path)[0].commitIndex <= commitIndex && hasChange(file.Path)
 			if isContained {
-				advanced, upstream.baseIndexes[file.Path] = append(advanced, file), commitIndex
+				isAdvanced[file.Path], upstream.baseIndexes[file.Path] = true, commitIndex
 			}
 			return isContained
 		})
 	}
-	return m.EditTree(ctx, base, advanced)
+	return m.ApplyDifferences(ctx, base, export, differences, isAdvanced)
 }
 
 // findContainedChanges returns a function that reports whether merging export into tree would leave a path as it is.
@@ -244,14 +243,12 @@ func (m *Merger) findContainedChanges(ctx context.Context, base, tree, export st
 	}
 	// The change to a path that tree has deleted may have followed a rename to any of its new paths.
 	isDeleted, changesNewPath := map[string]bool{}, false
-	for sides, err := range m.StreamDifferences(ctx, "", "--diff-filter=AD", base, tree, "--") {
-		if err != nil {
-			return nil, err
-		}
+	differences, err := m.ListDifferences(ctx, base, tree, "--diff-filter=AD")
+	for _, sides := range differences {
 		isDeleted[sides[0].Path] = sides[1].Mode == 0
 		changesNewPath = changesNewPath || sides[0].Mode == 0 && effects[sides[0].Path] != noEffect
 	}
-	return func(path string) bool { return effects[path] == noEffect && (!isDeleted[path] || !changesNewPath) }, nil
+	return func(path string) bool { return effects[path] == noEffect && (!isDeleted[path] || !changesNewPath) }, err
 }
 
 // mergeEffect is what a merge does to a path of Merge.Ours.

@@ -18,6 +18,9 @@ import (
 // maxStatPaths bounds the paths between two reports of progress.
 const maxStatPaths = 16 << 10
 
+// Beyond maxLookupPaths, comparing whole trees is faster than writing each path, changed or not.
+const maxLookupPaths = 1024
+
 func (m *Merger) statPaths(ctx context.Context, snapshot client.Snapshot, paths map[string]bool) (entries []client.Entry, _ error) {
 	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(paths)), maxStatPaths) {
 		chunkEntries, err := lineage.StatPaths(ctx, snapshot, slices.DeleteFunc(chunk, isInvalidPath))
@@ -44,7 +47,14 @@ func (m *Merger) overlayExport(ctx context.Context, tree string, exported export
 	if exported.tree == "" {
 		return m.overlayStore(ctx, tree, m.store.NewSnapshot(exported.position), paths)
 	}
-	return m.overlayTree(ctx, tree, exported.tree, slices.Collect(maps.Keys(paths)))
+	if len(paths) <= maxLookupPaths {
+		return m.overlayTree(ctx, tree, exported.tree, slices.Collect(maps.Keys(paths)))
+	}
+	differences, err := m.ListDifferences(ctx, tree, exported.tree)
+	if err != nil {
+		return "", err
+	}
+	return m.ApplyDifferences(ctx, tree, exported.tree, differences, paths)
 }
 
 // overlayTree returns tree with the state that source has at paths.
@@ -73,6 +83,13 @@ func (m *Merger) overlayEntries(ctx context.Context, tree string, entries []clie
 	}
 	if len(unknown) > 0 {
 		err = m.copyContents(ctx, unknown, func(file gitrepo.File) { files[fileIndexes[file.Path]] = file })
+	}
+	if err == nil && len(files) > maxLookupPaths {
+		var existing map[string]gitrepo.File
+		existing, err = m.FindFiles(ctx, tree, lineage.ListPaths(entries))
+		files = slices.DeleteFunc(files, func(file gitrepo.File) bool {
+			return existing[file.Path].Mode == file.Mode && existing[file.Path].ObjectID == file.ObjectID
+		})
 	}
 	if err != nil {
 		return "", err

@@ -116,14 +116,9 @@ func (w *Workspace) ListChanges(ctx context.Context, oldTree, newTree string) (f
 // ListChangedPaths returns the paths of the files in which two trees differ. It reads no blob.
 func (w *Workspace) ListChangedPaths(ctx context.Context, oldTree, newTree string) (map[string]bool, error) {
 	paths := map[string]bool{}
-	if oldTree == newTree {
-		return paths, nil
-	}
-	for sides, err := range w.StreamDifferences(ctx, "", oldTree, newTree, "--") {
-		if err != nil {
-			return nil, err
-		}
+	differences, err := w.ListDifferences(ctx, oldTree, newTree)
+	for _, sides := range differences {
 		paths[sides[0].Path] = true
 	}
-	return paths, nil
+	return paths, err
 }

@@ -10,12 +10,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
+	"github.com/civet-labs/cutlog/internal/tools/git/pathset"
 )
 
 // fast-import can only create commits on a ref.
@@ -181,6 +183,28 @@ func (w *Workspace) EditTree(ctx context.Context, tree string, files []gitrepo.F
 		return fields[2], err
 	}
 	return "", cmp.Or(err, fmt.Errorf("git fast-import printed %q, expected a tree entry", output))
+}
+
+// ApplyDifferences returns oldTree with the file of newTree at each path of isTaken. differences must be all between the two.
+// It edits the tree that needs fewer edits, because each costs git far more than a comparison does.
+func (w *Workspace) ApplyDifferences(
+	ctx context.Context, oldTree, newTree string, differences [][2]gitrepo.File, isTaken map[string]bool,
+) (string, error) {
+	var taken, kept []gitrepo.File
+	keptFiles, keptDirectories := map[string]bool{}, map[string]bool{}
+	for _, sides := range differences {
+		if path := sides[0].Path; isTaken[path] {
+			taken = append(taken, sides[1])
+		} else if kept = append(kept, sides[0]); sides[0].Mode != 0 {
+			keptFiles[path] = true
+			pathset.AddAncestors(keptDirectories, path)
+		}
+	}
+	collides := func(file gitrepo.File) bool { return pathset.HasCollision(file.Path, keptFiles, keptDirectories) }
+	if len(kept) < len(taken) && !slices.ContainsFunc(taken, collides) {
+		return w.EditTree(ctx, newTree, kept)
+	}
+	return w.EditTree(ctx, oldTree, taken)
 }
 
 // writeCommit starts a commit of tree. parentCommand is empty for the first one of a stream.
