@@ -29,3 +29,29 @@ The lock is a virtual file, so the kernel releases it after a kill and checks th
 - The model found one difference in its first 33 seeds: a directory whose last lazy file left with a sync stayed behind, empty.
 - go-fuse's `fs` package moves an inode after `Rename` has returned, so a concurrent request can compute the old path. The mount uses the raw API, with one mutex for paths and the backing directory. This was decided from its source, not measured.
 - `posixtest`'s `FcntlFlockLocksFile` expects two record locks of one process to conflict. The mount leaves locks to the kernel, which follows POSIX.
+
+## Figures
+
+`scripts/bench-mount.sh`, on 3 cores of a shared machine, which also ran the cluster. The tree has 502,574 files in about 26,000 directories.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| ready | 30 to 33 ms; once 98 | 200 ms |
+| `changes`, 100 edits | 26 to 32 ms | 50 ms |
+| `sync` across 999,366 positions, 100 edits | 61 to 91 ms | 1 s |
+| memory, idle | 43 MiB, of which 37 are pages of the binary that all mounts share | 40 MiB |
+| memory, peak of `find` over the tree | 298 to 308 MiB, with `GOGC` at 50 | 512 MiB |
+| `go build`, link only; with the project's packages compiled | 1.05 and 1.06 times a local copy; 1.05 and 1.14 | 1.3 |
+| `sed -i` | 8 to 12 ms for each new file, which is a flushed claim | |
+
+`debug.FreeOSMemory` after the start did not change the idle figure, because the heap is 3 MiB.
+
+A sync is slower when the kernel has cached the whole tree, because every cached directory has to be checked.
+
+| Method, after a walk of the tree | 1 position | 10,250 | 200,753 | 999,366 |
+| --- | --- | --- | --- | --- |
+| List each cached directory again | | | 7.7 s | |
+| List the differences first, for at most as long as that would take | 30 ms | 133 ms | | 15.6 s |
+
+The differences across a million positions did not end within 7.8 s, so that case paid for both. The mount now skips them above 16 positions for each cached directory.
+The case still misses the target: it costs one listing for each cached directory, whatever the distance. A cheaper listing of differences, or `FUSE_NOTIFY_INC_EPOCH` (not in go-fuse 2.12), would fix it.

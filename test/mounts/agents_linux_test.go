@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 var agentCount = flag.Int("agents", 5, "the number of mounts in TestAgentsRenameAnIdentifier")
@@ -41,9 +42,13 @@ func TestAgentsRenameAnIdentifier(t *testing.T) {
 	}
 	require.Greater(t, pathCount, 30)
 
+	// The cluster's environment has an empty cache directory, in which each agent would compile the standard library.
+	buildCache, err := exec.Command("go", "env", "GOCACHE").Output()
+	require.NoError(t, err)
+	build := "GOCACHE=" + gitformat.QuoteShellWord(strings.TrimSpace(string(buildCache))) + " go build -buildvcs=false ./..."
 	formatScript := func(paths []string, edit string) string {
 		return fmt.Sprintf(`for path in %s; do sed -i 's/\b%s\b/%s/g' "$path"; done; %s
-			go build -trimpath ./...; cutlog save --rebase --timeout 3m`, strings.Join(paths, " "), oldName, newName, edit)
+			%s; cutlog save --rebase --timeout 3m`, strings.Join(paths, " "), oldName, newName, edit, build)
 	}
 	expectedLines := []string{"package pflag", "", ""}
 	var commands []*exec.Cmd
@@ -68,5 +73,5 @@ func TestAgentsRenameAnIdentifier(t *testing.T) {
 	require.ElementsMatch(t, expectedLines, strings.Split(actual["agents.go"], "\n"))
 	expected["agents.go"] = actual["agents.go"]
 	require.Equal(t, expected, actual)
-	f.startMount("--read-only").runScript("go build -trimpath ./...")
+	f.startMount("--read-only").runScript(build)
 }

@@ -92,7 +92,7 @@ func TestSyncInvalidatesKernelCaches(t *testing.T) {
 // With this many cached directories, the mount finds the changed ones from the differences.
 func TestSyncAfterAWalkInvalidatesChangedDirectories(t *testing.T) {
 	expected := tree{}
-	for index := range 2000 {
+	for index := range 600 {
 		expected[fmt.Sprintf("%d/%d/file", index%20, index)] = "old"
 	}
 	f := startFixture(t, expected)

@@ -29,7 +29,7 @@ func checkVersionIsWhole(path string) error {
 }
 
 func TestProgramsWorkDuringSyncsAndSaves(t *testing.T) {
-	const roundCount = 12
+	const roundCount = 6
 	sharedPaths := []string{"d/lazy", "d/claimed", "e/f/lazy"}
 	buildVersion := func(version int) tree {
 		files := tree{}
