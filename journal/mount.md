@@ -26,7 +26,8 @@ The lock is a virtual file, so the kernel releases it after a kill and checks th
 - The mount deadlocked on itself at the first `mkdir`. The state's stamp resolved the symlinks of `/proc/self/fd/N`, which walks through the mount point. Such a process cannot be killed; only `umount -f` ends it, so the tests use `MNT_FORCE`.
 - The plan was to invalidate the root's entries after a sync. That unhashes the working directory of every process below them, and `getcwd` fails. The mount compares each cached entry instead, and keeps the directories that still exist.
 - A notification needs the directory's lock, which a delayed `create` holds. So the nodes are compared before the namespace is unlocked, and the kernel is notified afterwards. A request in between gets `ESTALE`, and the kernel repeats it.
-- The model found one difference in its first 33 seeds: a directory whose last lazy file left with a sync stayed behind, empty.
+- The model found three differences, each where the checkout asks the disk whether a tracked file exists. A directory whose last lazy file left with a sync stayed behind (seed 28).
+  A deletion followed a rename onto a lazy file (50). A moved conflict outlived the return of its old path (59). None lost an edit.
 - go-fuse's `fs` package moves an inode after `Rename` has returned, so a concurrent request can compute the old path. The mount uses the raw API, with one mutex for paths and the backing directory. This was decided from its source, not measured.
 - `posixtest`'s `FcntlFlockLocksFile` expects two record locks of one process to conflict. The mount leaves locks to the kernel, which follows POSIX.
 

@@ -28,7 +28,7 @@ type lazySurvey struct {
 	// listings are those of the target's directories that are local or have a claimed path.
 	listings map[string]storedtree.Listing
 	files    map[string]client.Entry
-	// isKnown holds the claimed paths, the deferred deletions, and the directories above them.
+	// isKnown holds the claimed paths, the deferred deletions, the paths at which a moved file got its conflict, and the directories above them.
 	isKnown map[string]bool
 }
 
@@ -52,6 +52,9 @@ func (l *lazySync) surveyTarget(ctx context.Context) (*lazySurvey, error) {
 		var paths []string
 		for _, name := range [][]byte{recordsBucket, unalignedBucket, deletionsBucket} {
 			paths = slices.AppendSeq(paths, maps.Keys(state.readBucket(name)))
+		}
+		for _, origins := range state.readBucket(markersBucket) {
+			paths = append(paths, splitLabelPaths(origins)...)
 		}
 		survey.isKnown = localfs.AddAncestors(slices.Values(paths))
 		return nil

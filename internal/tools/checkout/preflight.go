@@ -170,6 +170,10 @@ func (p *preflight) findWritableRenames(ctx context.Context, deletedBases map[st
 	for _, target := range renames {
 		sourceCounts[target.Path]++
 	}
+	// A lazy file at a new path occupies it as a local one does.
+	if claimErr := p.claimPaths(ctx, p.store, slices.Collect(maps.Keys(sourceCounts))); !isRemovedFromStore(claimErr) {
+		err = errors.Join(err, claimErr)
+	}
 	for _, path := range slices.Sorted(maps.Keys(renames)) {
 		newPath := renames[path].Path
 		isWritable := isSelected(newPath, prefixes) && !isReservedPath(newPath) && sourceCounts[newPath] == 1
