@@ -78,7 +78,8 @@ A budget in bytes was rejected: one group with 10 million files needs 400 MB of 
 With 20 ms for each request, a build of 50,000 files took 2.9 s after 100,000 changes, and 8.7 s after a million. The tables were opened concurrently, but read-ahead began only with a table's second chunk,
 so the scan waited for that chunk once in each table. Now a second read of a chunk fetches the next one.
 `BenchmarkArchive/Build` (`-slots 1024 -files 100 -edits 600`, 150 edits of a slot for each checkpoint, means of four builds, one run each) went from 6.7 s to 2.3 s, with the same bytes and requests. The builds from S3 then took 1.9 s and 3.3 s.
-The other two columns in docs/performance-reads.md were measured before that change.
+Without added latency it gained nothing: 1.1 s and 1.3 s before and 1.2 s and 1.5 s after from a directory, and 1.4 s and 2.2 s before and 1.5 s and 3.5 s after from SeaweedFS.
+Those are single runs on a busy machine, and the last difference was not profiled.
 
 ## What failed
 
