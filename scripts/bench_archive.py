@@ -116,6 +116,15 @@ class Cluster:
                 float(line.split()[-1]) for line in response.read().decode().splitlines() if line.startswith(name)
             )
 
+    def measure_settled_archive(self) -> int:
+        """Returns the archive's bytes once it has the head, and the snapshots that were due."""
+        previous_bytes, byte_count = -1, 0
+        while byte_count > previous_bytes * 1.001:
+            self.run_command("backup")
+            time.sleep(2)
+            previous_bytes, byte_count = byte_count, measure_directory(self.archive_directory)
+        return byte_count
+
     def get_position(self) -> int:
         with urllib.request.urlopen(f"{self.server}/v1/head") as response:
             return int(json.load(response)["position"])
@@ -133,6 +142,14 @@ def describe_run(label: str, report: Report, baseline: Report) -> str:
     )
 
 
+def describe_archiving(label: str, cluster: Cluster, seconds: int, baseline: Report | None) -> Iterator[str]:
+    """The archive keeps superseded objects for an hour, so its growth is the sum of the uploads."""
+    initial_bytes = cluster.measure_settled_archive()
+    report = cluster.run_bench(seconds)
+    yield describe_run(label, report, baseline or report)
+    yield f"  archive bytes for each save: {(cluster.measure_settled_archive() - initial_bytes) / report['offered']:.0f}"
+
+
 def measure_latency(options: argparse.Namespace) -> Iterator[str]:
     file_count = round(CAMPAIGN_FILE_COUNT * options.scale)
     with ExitStack() as stack:
@@ -140,13 +157,7 @@ def measure_latency(options: argparse.Namespace) -> Iterator[str]:
     yield describe_run("without an archive", baseline, baseline)
     with ExitStack() as stack:
         cluster = Cluster(options, stack, [], file_count)
-        cluster.run_command("backup")
-        initial_bytes = measure_directory(cluster.archive_directory)
-        report = cluster.run_bench(options.seconds)
-        cluster.run_command("backup")
-        yield describe_run("checkpoints", report, baseline)
-        added_bytes = measure_directory(cluster.archive_directory) - initial_bytes
-        yield f"archive bytes for each save: {added_bytes / report['offered']:.0f}"
+        yield from describe_archiving("checkpoints", cluster, options.seconds, baseline)
 
         before = cluster.get_position()
         with repeat_in_background(lambda: cluster.run_command("gc", "--before", before, "--force"), 2):
@@ -155,13 +166,13 @@ def measure_latency(options: argparse.Namespace) -> Iterator[str]:
             yield describe_run("backup --verify", cluster.run_bench(options.seconds), baseline)
 
         cluster.mount_archive(Path(os.devnull))
-        yield describe_run(
-            f"archive down for {options.outage_seconds} s", cluster.run_bench(options.outage_seconds), baseline
-        )
-        cluster.mount_archive(cluster.archive_directory)
-        start_time = time.monotonic()
+        # The verification, which follows the load, reads old positions from the archive.
+        remount = threading.Timer(options.outage_seconds + 5, cluster.mount_archive, [cluster.archive_directory])
+        remount.start()
+        report = cluster.run_bench(options.outage_seconds)
+        remount.join()
         cluster.run_command("backup")
-        yield f"checkpoint after the outage: {time.monotonic() - start_time:.1f} s"
+        yield describe_run(f"archive down for {options.outage_seconds} s", report, baseline)
 
 
 def measure_turnover(options: argparse.Namespace) -> Iterator[str]:
@@ -178,8 +189,8 @@ def measure_turnover(options: argparse.Namespace) -> Iterator[str]:
                 used[name], peak[name] = used_bytes, max(peak[name], used_bytes)
 
         with repeat_in_background(sample_disks, 0.5):
-            report = cluster.run_bench(options.turnover_seconds)
-            yield describe_run(f"disks of {options.disk_limit_mib} MiB", report, report)
+            label = f"disks of {options.disk_limit_mib} MiB"
+            yield from describe_archiving(label, cluster, options.turnover_seconds, None)
             # A campaign fills the other roles' disks a hundred times more slowly than the log servers'.
             small_changes = ("--prefix", "small", "--file-size", 100, "--files-per-change", 8)
             report = cluster.run_bench(
@@ -214,14 +225,14 @@ def main() -> None:
     parser.add_argument("--client-cores", default=all_cores)
     parser.add_argument("--directory", help="parent of the temporary directories")
     parser.add_argument(
-        "--seconds", type=int, default=25, help="length of each run that measures latency; 0 omits them"
+        "--seconds", type=int, default=22, help="length of each run that measures latency; 0 omits them"
     )
     parser.add_argument("--outage-seconds", type=int, default=25)
     parser.add_argument(
-        "--turnover-seconds", type=int, default=50, help="length of each run on small disks; 0 omits them"
+        "--turnover-seconds", type=int, default=40, help="length of each run on small disks; 0 omits them"
     )
     parser.add_argument("--turnover-files", type=int, default=2000)
-    parser.add_argument("--disk-limit-mib", type=int, default=128)
+    parser.add_argument("--disk-limit-mib", type=int, default=256)
     options = parser.parse_args()
     lines = []
     for line in chain(
