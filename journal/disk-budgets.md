@@ -40,3 +40,32 @@ A file of the running boot that an index rebuild cannot read still waits for the
 
 A log server's copy can be later than the sequencers', and its floors then cover records that the restored archive lacks. The restore deletes them.
 The survey then also sees the records below them, so the simulator's expected head no longer depends on floors.
+
+## Measurements
+
+All are from `scripts/bench_archive.py` on 4 cores of a shared machine, with a directory as the archive. Each is one run, and every history verified.
+
+| Disks of 64 MiB, 70 s for each load | Fullest log server | Indexer | Resolver | Failed saves |
+| --- | --- | --- | --- | --- |
+| 500 campaign saves/s, alone, for 100 s | 67% | 64% | 42% | 0 |
+| the same, then 2,500 changes/s of 8 small files | 75% | 83% | 74% | 0, then 10% |
+| with earlier flushes of the indexer | 75% | 60% | 75% | 0, then 12% |
+
+The reserve starts at 75%. The log servers took 4 MB/s, so the 16 MiB above their threshold lasted 4 s: less than a sample, a checkpoint, a poll of the floors and a trim.
+They refused saves as `overloaded`, and resumed. The indexer kept 30 s of rows in memory and flushed them at once, past its reserve; it now flushes by its budget.
+The resolver evicts only up to its snapshot, which came every 15 s at most; it now writes one when it is short of space. That change has no measurement of its own.
+
+In 8 minutes beside other load, with 13% of the small changes refused, the log servers wrote 26 times their size, the indexers 4.3, the resolvers 8.3 and the sequencers 5.5.
+They deleted at least 11.5, 3.3, 1.7 and 0.2 times that; the rest was overwritten, or missed by the sampling.
+
+| 250 saves/s, 25,000 files, 30 s | Save p99 | Head read p99 |
+| --- | --- | --- |
+| no archive | 64 ms | 8 ms |
+| checkpoints | 137 ms | 8 ms |
+| `gc`, repeated | 78 ms | 14 ms |
+| `backup --verify`, repeated | 84 ms | 71 ms |
+
+The machine's load average was above 70 on 32 cores, so these cannot show a ratio of 1.2: the `gc` run has checkpoints too, and was faster.
+
+The archive grew by 5.7 KB for each save, without a snapshot of content. A record alone has 3.7 KB, losers included, so the goal of 4 KB with snapshots needs smaller records, or no content for losers.
+The first attempt gave 16.7 KB, because it counted the snapshot of the preloaded tree, which is written in the background after `backup` has returned.

@@ -147,7 +147,8 @@ def describe_archiving(label: str, cluster: Cluster, seconds: int, baseline: Rep
     initial_bytes = cluster.measure_settled_archive()
     report = cluster.run_bench(seconds)
     yield describe_run(label, report, baseline or report)
-    yield f"  archive bytes for each save: {(cluster.measure_settled_archive() - initial_bytes) / report['offered']:.0f}"
+    added_bytes = cluster.measure_settled_archive() - initial_bytes
+    yield f"  archive bytes for each save: {added_bytes / report['offered']:.0f}"
 
 
 def measure_latency(options: argparse.Namespace) -> Iterator[str]:
