@@ -67,5 +67,7 @@ They deleted at least 11.5, 3.3, 1.7 and 0.2 times that; the rest was overwritte
 
 The machine's load average was above 70 on 32 cores, so these cannot show a ratio of 1.2: the `gc` run has checkpoints too, and was faster.
 
+With the archive down for 300 s, at 100 saves/s, no save and no read failed. Tests ran on the same cores, so that run says nothing about latency.
+
 The archive grew by 5.7 KB for each save, without a snapshot of content. A record alone has 3.7 KB, losers included, so the goal of 4 KB with snapshots needs smaller records, or no content for losers.
 The first attempt gave 16.7 KB, because it counted the snapshot of the preloaded tree, which is written in the background after `backup` has returned.
