@@ -49,3 +49,5 @@ A pass can outlast the points that it began with, so its failures are only suspe
 ## Found by the simulator
 
 Seed 665 corrupted a checkpoint that had its marker but was not committed. `backup --verify` read only the committed one, and succeeded. A requested pass now starts when no checkpoint is prepared.
+
+The first process test of the hold passed without it, because an indexer's cache still had the content. It now requires that the log files stay.

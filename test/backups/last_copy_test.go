@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -53,7 +54,13 @@ func TestFullDisksKeepTheLastCopyOfALostObject(t *testing.T) {
 	}
 	f.runFailingCommand("backup", "--verify")
 	f.waitForProblem("nothing is trimmed until it is rebuilt")
-	index := coveredCount
+	listLogFiles := func() []string {
+		paths, err := filepath.Glob(filepath.Join(f.Directory, "logserver-?", "log", "*.log"))
+		require.NoError(t, err)
+		return paths
+	}
+	coveredFiles, index := listLogFiles(), coveredCount
+	require.NotEmpty(t, coveredFiles)
 	testcluster.WaitUntil(t, func() error {
 		if _, err := agent.Submit(newChange(index)); err == nil {
 			index++
@@ -62,6 +69,7 @@ func TestFullDisksKeepTheLastCopyOfALostObject(t *testing.T) {
 		}
 		return errors.New("the disks are not full")
 	})
+	require.Subset(t, listLogFiles(), coveredFiles)
 
 	refusesUploads.Store(false)
 	f.Run("backup")
