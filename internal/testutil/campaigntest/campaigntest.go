@@ -39,9 +39,9 @@ type Fixture struct {
 	Store *client.Client
 }
 
-// StartCluster starts a small cluster without an archive.
+// StartCluster starts a small cluster.
 func StartCluster(t *testing.T) *Fixture {
-	return NewFixture(t, testcluster.StartWithoutArchive(t, "--sequencers", "1", "--indexers", "1"))
+	return NewFixture(t, testcluster.Start(t, "--sequencers", "1", "--indexers", "1"))
 }
 
 func NewFixture(t *testing.T, cluster *testcluster.Cluster) *Fixture {
