@@ -53,7 +53,8 @@ All are from `scripts/bench_archive.py` on 4 cores of a shared machine, with a d
 
 The reserve starts at 75%. The log servers took 4 MB/s, so the 16 MiB above their threshold lasted 4 s: less than a sample, a checkpoint, a poll of the floors and a trim.
 They refused saves as `overloaded`, and resumed. The indexer kept 30 s of rows in memory and flushed them at once, past its reserve; it now flushes by its budget.
-The resolver evicts only up to its snapshot, which came every 15 s at most; it now writes one when it is short of space. That change has no measurement of its own.
+The resolver evicts only up to its snapshot, which came every 15 s at most; it now writes one when it is short of space.
+With that, on disks of 96 MiB for 50 s each, the resolvers stayed at 50% and the indexers at 56%. The log servers still reached their reserve, and refused 7% of the small changes.
 
 In 8 minutes beside other load, with 13% of the small changes refused, the log servers wrote 26 times their size, the indexers 4.3, the resolvers 8.3 and the sequencers 5.5.
 They deleted at least 11.5, 3.3, 1.7 and 0.2 times that; the rest was overwritten, or missed by the sampling.
@@ -70,4 +71,5 @@ The machine's load average was above 70 on 32 cores, so these cannot show a rati
 With the archive down for 300 s, at 100 saves/s, no save and no read failed. Tests ran on the same cores, so that run says nothing about latency.
 
 The archive grew by 5.7 KB for each save, without a snapshot of content. A record alone has 3.7 KB, losers included, so the goal of 4 KB with snapshots needs smaller records, or no content for losers.
+On a tree of 2,000 files, with its snapshots, it was 6.2 KB.
 The first attempt gave 16.7 KB, because it counted the snapshot of the preloaded tree, which is written in the background after `backup` has returned.

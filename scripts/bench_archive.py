@@ -21,6 +21,8 @@ Report = dict[str, Any]
 CAMPAIGN_RATE, CAMPAIGN_AGENT_COUNT, CAMPAIGN_FILE_COUNT = 20_000, 4_000, 2_000_000
 SMALL_CHANGE_RATE = 100_000
 CAMPAIGN_FLAGS = ("--profile", "campaign", "--followers", 2)
+# Even an idle checkpoint adds some bytes.
+SETTLED_GROWTH_BYTES = 1 << 20
 STORING_ROLES = ("logserver", "indexer", "resolver", "sequencer")
 
 
@@ -118,8 +120,8 @@ class Cluster:
 
     def measure_settled_archive(self) -> int:
         """Returns the archive's bytes once it has the head, and the snapshots that were due."""
-        previous_bytes, byte_count = -1, 0
-        while byte_count > previous_bytes * 1.001:
+        previous_bytes, byte_count = -SETTLED_GROWTH_BYTES, 0
+        while byte_count - previous_bytes >= SETTLED_GROWTH_BYTES:
             self.run_command("backup")
             time.sleep(2)
             previous_bytes, byte_count = byte_count, measure_directory(self.archive_directory)
