@@ -16,7 +16,8 @@ With a short history the replay ends before the checkpoint is known. With a long
 | Send a message also when there is no checkpoint | Saves up to 1 s in a cluster without one, and needs a field in the heartbeat. |
 | **Wait for the checkpoint, or for the first acknowledgement of a heartbeat** | No new message: a sequencer sends the checkpoint before that acknowledgement. |
 
-Only slots at position 0 wait, and only in a cluster with an archive. Outcomes do not wait. Without a checkpoint the wait is five heartbeats, 1 s.
-It ends after 10 s, because a group that is emptied while the sequencers are down can still serve positions from the resolvers.
+Only slots at position 0 wait, and only in a cluster with an archive. Outcomes do not wait. Without a checkpoint, a sequencer acknowledges each heartbeat of a node that is not ready.
+The first version waited for the regular acknowledgement after five heartbeats. But every cut resets that count, so with one sequencer a read after a restart of both indexers took 9.98 s, against 0.02 s now.
+The wait ends after 10 s, because a group that is emptied while the sequencers are down can still serve positions from the resolvers.
 With the wait, that test passed 20 of 20 runs on four cores beside a busy loop.
 A follower that has not applied the checkpoint yet can end the wait early; that costs a replay, and no wrong answer.

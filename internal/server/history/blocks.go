@@ -2,6 +2,8 @@ package history
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,6 +16,8 @@ import (
 const (
 	// Beyond maxFetchCount requests, readers wait, and then often find their block in the cache.
 	maxFetchCount = 8
+	// After maxWinnerPermitTime, a request for an old winner continues without its permit. It may wait for an unreachable archive.
+	maxWinnerPermitTime = time.Second
 	// maxPositionsPerRequest bounds the lists of positions that are requested from slots and sent to resolvers.
 	maxPositionsPerRequest = 512
 )
@@ -80,7 +84,11 @@ func (r *blockReader) fetchBlocks(ctx context.Context) (fetched []*cachedBlock, 
 	if err := permits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer permits.Release(1)
+	releasePermit := sync.OnceFunc(func() { permits.Release(1) })
+	defer releasePermit()
+	if permits == h.oldWinnerPermits {
+		defer time.AfterFunc(maxWinnerPermitTime, releasePermit).Stop()
+	}
 	if cached := h.cache.findBlock(request.GetFirstPosition()); cached != nil {
 		return []*cachedBlock{cached}, nil
 	}

@@ -51,3 +51,26 @@ func TestReadsOfAnUnreachableArchiveDoNotDelayOutcomes(t *testing.T) {
 		require.NoError(t, ctx.Err(), "an outcome waited for the timeout of the archive reads")
 	})
 }
+
+func TestWinnersInAnUnreachableArchiveDoNotBlockOtherWinners(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		f := newFixture(t, 0, 0)
+		f.source.GenerateBlocks(f.random, 5)
+		f.history, f.source.CheckpointPosition = New(evictedResolvers{f.source}, f.source), f.getEnd()
+		readAgent := func(ctx context.Context, position uint64) (map[uint64]string, error) {
+			return f.history.readAgents(ctx, new(winnerQuery), winnerPositions{"path": position})
+		}
+		for range 2 * maxFetchCount {
+			go func() {
+				_, err := readAgent(t.Context(), 1)
+				assert.Error(t, err)
+			}()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		agents, err := readAgent(ctx, f.getEnd())
+		require.NoError(t, err)
+		require.Equal(t, f.source.History[f.getEnd()-1].Agent, agents[f.getEnd()])
+	})
+}

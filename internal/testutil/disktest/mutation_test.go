@@ -36,6 +36,7 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"logserver/logstore/checkpoint.go", "case err := <-s.index.failures:\n\t\treturn err", "case <-time.After(time.Minute):\n\t\treturn nil",
 		"TestFailedFlushOfTheIndexOnlyDelaysAPurge"},
 	{"indexer/feed/checkpoints.go", "m.config.IsCheckpointKnown == nil || ", "true || ", "TestEmptySlotsWaitForTheCheckpoint"},
+	{"sequencer/sequencing/view_delivery.go", "isAwaited := ", "isAwaited := false && ", "TestStartingNodeLearnsAtOnceThatNoCheckpointExists"},
 	{"node/restore.go", `"slots", "floors"`, `"slots"`, "TestRestoreKeepsTheCommitPointAndOnlyAVotersView"},
 	{"logserver/replica/pull.go", "if l.isWaitingForSpace(f.segment) {", "if false {", "TestOversizedRecordIsNotPulledAgainUntilItFits"},
 	{"indexer/slotstore/verification.go", "digest.Sum64() != t.Checksum", "false", "TestReplacedTableOfEqualSizeIsDamage"},

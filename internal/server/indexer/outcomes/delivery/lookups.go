@@ -42,6 +42,8 @@ type Lookup struct {
 	Positions []uint64
 
 	subscriptions []*subscription
+	// isReleased means that the lookup no longer counts toward the limits of its source.
+	isReleased bool
 }
 
 // lookupState belongs to a subscription.
@@ -58,7 +60,7 @@ type lookupState struct {
 type lookupShare struct {
 	// postponed waits until the connection has room, and historyCount is below its limit.
 	postponed []*subscription
-	// historyCount counts the subscriptions in the queue or in a lookup FromHistory.
+	// historyCount counts the subscriptions in the queue or in an unreleased lookup FromHistory.
 	pendingCount, historyCount int
 }
 
@@ -116,13 +118,12 @@ func (m *Machine) enqueueLookup(queued *subscription) {
 	}
 }
 
-// leaveSource takes a subscription that has left the queue or a lookup of source.
-func (m *Machine) leaveSource(source Source, left *subscription) {
+// releaseShare takes a subscription that has left the queue or a counted lookup of source.
+func (m *Machine) releaseShare(source Source, left *subscription) {
 	if source == FromHistory {
 		left.subscriber.historyCount--
 		m.resumeLookups(left.subscriber)
 	}
-	m.enqueueLookup(left)
 }
 
 func (m *Machine) resumeLookups(client *subscriber) {
@@ -160,7 +161,8 @@ func (m *Machine) takeLookup(source Source) *Lookup {
 		if next := popFirst(&queue.waiting); next.isActive() && next.source == source && !next.subscriber.isBlocked {
 			next.isBehind, taken = false, append(taken, next)
 		} else {
-			m.leaveSource(source, next)
+			m.releaseShare(source, next)
+			m.enqueueLookup(next)
 		}
 	}
 	if len(taken) == 0 && (source != FromResolver || m.missingSlots.IsEmpty()) {
@@ -178,10 +180,23 @@ func (m *Machine) takeLookup(source Source) *Lookup {
 	return lookup
 }
 
+// ReleaseLookup lets another lookup start beside one FromHistory that stalls, as it does if only an unreachable archive has a winner.
+// It does nothing after FinishLookup.
+func (m *Machine) ReleaseLookup(lookup *Lookup) {
+	if !lookup.isReleased {
+		lookup.isReleased = true
+		m.queues[FromHistory].runningCount--
+		m.releaseShare(FromHistory, lookup.subscriptions[0])
+		m.finishStep()
+	}
+}
+
 // FinishLookup takes the result of a lookup, or nil after a failure.
 func (m *Machine) FinishLookup(lookup *Lookup, found *protocol.FoundOutcomes) {
-	queue := &m.queues[lookup.Source]
-	queue.runningCount--
+	queue, isCounted := &m.queues[lookup.Source], !lookup.isReleased
+	if lookup.isReleased = true; isCounted {
+		queue.runningCount--
+	}
 	switch {
 	case found == nil:
 		found, queue.hasFailed = new(protocol.FoundOutcomes), true
@@ -195,7 +210,10 @@ func (m *Machine) FinishLookup(lookup *Lookup, found *protocol.FoundOutcomes) {
 		} else if served.isActive() {
 			m.applyRun(lookup.Source, served, lookup.Cursors[index].Next, &found.Runs[index])
 		}
-		m.leaveSource(lookup.Source, served)
+		if isCounted {
+			m.releaseShare(lookup.Source, served)
+		}
+		m.enqueueLookup(served)
 	}
 	m.offerOutcomes(found.SlotOutcomes)
 	m.finishStep()
