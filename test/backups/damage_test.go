@@ -37,14 +37,35 @@ func TestBackupRebuildsEachDeletedObject(t *testing.T) {
 func TestVerifyFindsAndRepairsCorruptObjects(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	for _, path := range append(f.saveAndBackUp(3), f.listObjects("markers")...) {
+	fillWithZeros(t, append(f.saveAndBackUp(3), f.listObjects("markers")...))
+	f.backUp("--verify")
+	f.KillAll()
+	requireRestore(t, f.archiveURL, 3)
+}
+
+// A corrupt manifest hides the files that it names. The rebuild then continues a checkpoint that the first pass has not read.
+func TestVerifyReadsTheCheckpointThatARebuildContinues(t *testing.T) {
+	t.Parallel()
+	const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
+	f := startFixture(t)
+	tables := slices.DeleteFunc(f.saveAndBackUp(2), func(path string) bool {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return !strings.HasSuffix(string(data), tableMagic)
+	})
+	require.NotEmpty(t, tables)
+	fillWithZeros(t, append(tables, f.saveAndBackUp(1)...))
+	f.backUp("--verify")
+	f.KillAll()
+	requireRestore(t, f.archiveURL, 3)
+}
+
+func fillWithZeros(t *testing.T, paths []string) {
+	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {
 			require.NoError(t, os.WriteFile(path, make([]byte, info.Size()), 0o600))
 		}
 	}
-	f.backUp("--verify")
-	f.KillAll()
-	requireRestore(t, f.archiveURL, 3)
 }
 
 func TestEmptiedArchiveIsRebuiltOnlyByACommand(t *testing.T) {

@@ -33,7 +33,7 @@ type Archiver struct {
 	// step describes what the cycle waits for. It is empty between cycles.
 	step    string
 	attempt *checkpointAttempt
-	// isVerified means that a cycle of this term has compared the archive with the state.
+	// isVerified means that a cycle of this term has compared the archive with the state. An attempt ends when it is cleared.
 	isVerified bool
 	// marked is the last checkpoint that this term has seen committed, at markedAt.
 	marked   checkpoint.Marker

@@ -60,7 +60,7 @@ func (a *Archiver) startAttempt() {
 func (a *Archiver) advanceAttempt() {
 	switch current := a.attempt; {
 	case current == nil || current.isFinishing:
-	case !current.isRebuild && a.rebuilder.isDue(), current.isRebuild && !a.rebuilder.isBase(current.base):
+	case !a.isVerified, !current.isRebuild && a.rebuilder.isDue(), current.isRebuild && !a.rebuilder.isBase(current.base):
 		a.nextAttempt = 0
 		a.endCycle(nil)
 	case !current.isHeadAgreed:

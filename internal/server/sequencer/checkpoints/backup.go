@@ -26,7 +26,7 @@ func (a *Archiver) PollBackup(requestedGoal uint64) *protocol.Progress {
 		progress.Failure = a.DescribeDamage()
 	case isDamaged:
 		a.backupGoal = max(a.backupGoal, goal)
-		progress.WaitsFor = "a rebuild, because " + a.describeLoss() + "; that waits for " + a.DescribeCheckpointWait()
+		progress.WaitsFor = a.describeRebuildWait()
 	case !found:
 		a.backupGoal = max(a.backupGoal, goal)
 		progress.WaitsFor = a.DescribeCheckpointWait()

@@ -22,6 +22,8 @@ type archiveCheck struct {
 	// base is the first intact candidate, if the marker's own checkpoint is damaged.
 	base  *checkpoint.Checkpoint
 	files []checkpoint.File
+	// lacksClaim means that the archive was emptied or unmounted.
+	lacksClaim bool
 }
 
 func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error {
@@ -35,8 +37,9 @@ func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error 
 	}
 	loss, err := inventory.FindLoss(ctx, addFile, c.marker.ListProtected()...)
 	if err == nil && loss.Description != "" {
-		if err = c.locateLoss(ctx, inventory); err == nil {
+		if err = c.locateLoss(ctx, inventory, addFile); err == nil {
 			err = store.CheckHistory(ctx, c.historyID) // an unmounted directory has lost nothing
+			c.lacksClaim = archive.IsLoss(err)
 		}
 	}
 	slices.SortFunc(c.files, func(a, b checkpoint.File) int {
@@ -46,11 +49,12 @@ func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error 
 	return err
 }
 
-func (c *archiveCheck) locateLoss(ctx context.Context, inventory *archive.Inventory) error {
+// locateLoss visits each checkpoint by itself, so that a lost page of one hides no file of another from addFile.
+func (c *archiveCheck) locateLoss(ctx context.Context, inventory *archive.Inventory, addFile func(checkpoint.File)) error {
 	var last archive.Loss
 	for _, protected := range c.marker.ListProtected() {
 		var err error
-		if last, err = inventory.FindLoss(ctx, nil, protected); err != nil {
+		if last, err = inventory.FindLoss(ctx, addFile, protected); err != nil {
 			return err
 		} else if last.Description != "" {
 			c.damage.Points = append(c.damage.Points, protected.Number)

@@ -72,6 +72,9 @@ func (r *rebuilder) recordCommit() {
 		points[len(points)-1].IsHourly {
 		r.base, r.lastHourly = nil, a.marked.Number
 		a.scrubber.requestCheck()
+		if a.State.Damage.AffectsLastCheckpoint() && !r.isImpossible {
+			a.scrubber.outdatedID = a.scrubber.startedID
+		}
 	}
 	r.dropStaleBase()
 }
@@ -113,6 +116,10 @@ func (r *rebuilder) recordJobFailure(failed *job, node cluster.NodeID, result *p
 
 func (a *Archiver) describeLoss() string {
 	return "the archive has lost data of the last checkpoint: " + a.State.Damage.Description
+}
+
+func (a *Archiver) describeRebuildWait() string {
+	return "a rebuild, because " + a.describeLoss() + "; that waits for " + a.DescribeCheckpointWait()
 }
 
 // DescribeDamage returns "" unless a restore of the last checkpoint is known to fail.

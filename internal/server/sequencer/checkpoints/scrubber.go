@@ -40,6 +40,8 @@ type scrubber struct {
 	nextPassAt time.Duration
 	// These are IDs: of the last pass that began, that `backup --verify` waits for, that has read everything, and that a check has followed.
 	startedID, requestedID, finishedID, checkedID uint64
+	// outdatedID is that of the last pass that began before a rebuild. It may not have read the files that the rebuild continues.
+	outdatedID uint64
 	// nextSuspicionAt limits the passes that failing checkpoints cause.
 	nextSuspicionAt time.Duration
 }
@@ -88,6 +90,7 @@ func (s *scrubber) startCheck() {
 	finish := func(err error) {
 		if s.isChecking = false; err != nil {
 			s.isCheckCurrent, s.startedID = false, lastStartedID
+			a.isVerified = a.isVerified && !check.lacksClaim
 			a.recordFailure(&s.retry, "the check of the archive's objects failed: "+err.Error())
 			return
 		}
@@ -200,15 +203,21 @@ func (s *scrubber) describeWait(step string) string {
 	return step
 }
 
-// PollScrub serves protocol.PollScrub. The goal is the ID of a pass.
+// PollScrub serves protocol.PollScrub. The goal is the ID of a pass. It waits for a rebuild, and then for another pass.
 func (a *Archiver) PollScrub(goal uint64) *protocol.Progress {
 	s := &a.scrubber
-	if goal == 0 || goal>>passTermShift != a.Leadership.Term {
+	isDamaged := a.State.Damage.AffectsLastCheckpoint()
+	if isDamaged && goal == 0 {
+		a.rebuilder.retryNow()
+	}
+	if goal <= s.outdatedID || goal>>passTermShift != a.Leadership.Term {
 		goal = s.getNextID()
 	}
 	s.requestedID = max(s.requestedID, goal)
 	progress := &protocol.Progress{Goal: goal, Position: a.marked.Head.Position}
 	switch pass := s.pass; {
+	case s.checkedID >= goal && isDamaged && !a.rebuilder.hasFailed():
+		progress.WaitsFor = a.describeRebuildWait()
 	case !a.State.HasCheckpoint() || s.checkedID >= goal:
 	case a.marked.Number == 0 || s.startedID < goal && a.hasUnfinishedCommit():
 		progress.WaitsFor = a.DescribeCheckpointWait()

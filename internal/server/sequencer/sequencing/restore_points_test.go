@@ -151,3 +151,21 @@ func TestScrubReadsACheckpointWhoseMarkerIsBeingWritten(t *testing.T) {
 	h.bucket.SetFaults(nil)
 	h.waitUntil("the damage is known", func() bool { return len(h.waitForLeader().env.State.Damage.CorruptFiles) > 0 })
 }
+
+func TestArchiveThatIsEmptiedDuringAnAttemptIsRebuilt(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.backUp(3)
+	h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
+		if result.Kind == protocol.SlotJob && !h.isRebuilding {
+			h.bucket = new(buckettest.Memory)
+			result.IsDone, result.Failure = false, "the last checkpoint does not exist"
+		}
+	}
+	h.requestCut(1, 9)
+	h.advanceTime(time.Minute)
+	require.Contains(t, h.listProblems(), "`cutlog backup --rebuild`")
+
+	h.editResult = nil
+	require.Empty(t, h.runPolls((*Machine).PollRebuild).Failure)
+	require.EqualValues(t, 9, h.readMarker().Head.Position)
+}
