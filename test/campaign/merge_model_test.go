@@ -289,7 +289,7 @@ func (m *mergeModel) runExport() {
 		branch = m.branches[len(m.branches)-1]
 	}
 	output, exitCode := m.tryCommand("cutlog export . --branch " + branch + []string{"", "", " --every 1"}[m.random.IntN(3)])
-	if strings.Contains(output, "whose history was collected; run that import again") {
+	if m.collects && strings.Contains(output, "whose history was collected; run that import again") {
 		m.runImport()
 		return
 	} else if exitCode != 0 {

@@ -26,10 +26,19 @@ func loseObject(s *simulation) func() {
 	}
 	key := drawElement(s, keys)
 	s.log("the archive loses %s", key)
-	s.archive.losses[key], s.wasLost[key] = objectLoss{s.now, s.drawChance(0.3)}, true
+	s.archive.losses[key], s.archive.hasLostObject = objectLoss{s.now, s.drawChance(0.3)}, true
 	return func() {
 		delete(s.archive.losses, key)
 		s.runPolls((*sequencing.Machine).PollScrub, func(*protocol.Progress) {}) // as the status advises
+	}
+}
+
+// recordHiddenOrphans notes the lost objects that a listing omits while no restore point needs them.
+func (s *simulation) recordHiddenOrphans() {
+	for key, loss := range s.archive.losses { // the result does not depend on the order
+		if !loss.isCorrupt && !s.collectProtectedKeys()[key] {
+			s.wasHiddenOrphan[key] = true
+		}
 	}
 }
 

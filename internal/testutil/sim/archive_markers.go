@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -46,21 +47,24 @@ func (s *simulation) raceWithCopy() {
 	}
 }
 
-// emptyArchive ends a run with an archive that is unmounted between two cycles. The leader must not claim it again.
+// emptyArchive ends a run with an archive that is unmounted. The leader must not claim it again.
+// Only a cycle that has begun may still upload, and only packs.
 func (s *simulation) emptyArchive() {
 	s.runUntil(s.now + 2*maxLateDelay + s.scenario.limits.sequencer.CheckpointInterval)
-	s.waitUntil("the end of the last cycle", s.computeConvergenceTimeout(), func() error {
-		leader := s.findLeader().machine.(*sequencerMachine)
-		if leader.GetStatus().Archive.LagSeconds > 0 || leader.IsWritingCheckpoint() || len(s.findLeader().tasks) > 0 {
+	s.waitUntil("the end of the leader's requests", s.computeConvergenceTimeout(), func() error {
+		if s.findLeader().machine.(*sequencerMachine).GetStatus().Archive.LagSeconds > 0 || len(s.findLeader().tasks) > 0 {
 			return errors.New("the leader still uses the archive")
 		}
 		return nil
 	})
-	s.archive.objects = map[string][]byte{}
+	isInCycle := s.findLeader().machine.(*sequencerMachine).IsWritingCheckpoint()
+	s.archive.objects, s.archive.hasLostObject = map[string][]byte{}, true
 	s.startBackup()
 	s.runUntil(s.now + 2*time.Second)
-	if len(s.archive.objects) > 0 {
-		s.fail("a leader with checkpoint %d wrote to an empty archive", s.checkpoints.marked.Number)
+	for _, key := range slices.Sorted(maps.Keys(s.archive.objects)) {
+		if !isInCycle || !strings.HasPrefix(key, "packs/") {
+			s.fail("a leader with checkpoint %d wrote %s to an empty archive", s.checkpoints.marked.Number, key)
+		}
 	}
 }
 

@@ -101,6 +101,7 @@ func (s *simulation) injectCommitLoss() {
 	if !s.restoreBackup(backup, lastPosition) {
 		s.fail("the restore discarded the lost commits without the operator's position")
 	}
+	s.waitUntil("every node to join the restore", s.computeConvergenceTimeout(), s.checkRestoredNodes)
 }
 
 // setRoleBlocks with a count above 0 isolates p, also from the nodes that are added later.

@@ -110,14 +110,9 @@ func (s *simulation) takeRollingBackup() map[*process]diskImage {
 	agent := s.openScriptedAgent("scripted")
 	agent.waitForOutcome(agent.submitSave()) // so that damage to its first record leaves a gap
 	s.commitTag("last", s.observer.getHead())
-	// Otherwise the copies may or may not have the commit, and computeRestoredHead cannot tell which records a checkpoint covers.
+	// The copies may or may not have the commit of this checkpoint, so the restored head must not depend on what it covers.
 	if s.checkpoints.marked != s.checkpoints.committed {
-		s.waitUntil("the commit of a marked checkpoint", s.computeConvergenceTimeout(), func() error {
-			if s.checkpoints.marked != s.checkpoints.committed {
-				return fmt.Errorf("checkpoint %d is not committed", s.checkpoints.marked.Number)
-			}
-			return nil
-		})
+		earlier = nil
 	}
 	crashProcesses(s.listProcesses()...)
 	s.keepOnlyRestoredRoles()

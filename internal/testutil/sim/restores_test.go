@@ -21,6 +21,7 @@ func TestRestoreWaitsForLostContent(t *testing.T) {
 			backup[p] = image
 		}
 		s.restoreBackup(backup, lost.Position-1)
+		s.waitUntil("every node to join the restore", s.computeConvergenceTimeout(), s.checkRestoredNodes)
 	})
 }
 
