@@ -11,7 +11,8 @@ import (
 //
 // A conflict is a receipt, not an error. An error with the code Unavailable,
 // which includes an ended context, means that the change may still appear.
-// SequenceExpired means that it was saved, and then collected. Any other code means that it never appears.
+// SequenceExpired means that its sequence was saved, and then collected: by this change, unless
+// another writer has opened the agent. Any other code means that it never appears.
 type Agent struct {
 	client *Client
 	agent  *save.Agent

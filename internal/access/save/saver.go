@@ -123,7 +123,7 @@ func waitUntilAllDurable(saves []*coordinator.Call) error {
 	var cause *apierror.Error
 	failedCount := 0
 	for _, call := range saves {
-		if _, err := getPending(call).WaitUntilDurable(context.Background()); err != nil && !errors.Is(err, apierror.SequenceExpired) {
+		if _, err := getPending(call).WaitUntilDurable(context.Background()); err != nil {
 			if failedCount++; cause == nil || cause.Code != apierror.Unavailable {
 				cause = apierror.From(err)
 			}
