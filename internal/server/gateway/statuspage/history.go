@@ -1,117 +1,97 @@
 package statuspage
 
 import (
-	"bytes"
+	"cmp"
 	"context"
-	"fmt"
 	"net/url"
-	"strconv"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/tools/diff/patch"
 )
 
-// These bound what one click makes the gateway read and the browser draw.
 const (
-	pageChangeCount     = 15
-	maxPatchedFileCount = 20
-	maxPatchedFileBytes = 512 << 10
-	maxPatchLineCount   = 5000
+	pageChangeCount = 15
+	// maxScannedChangeCount bounds one request with a status, for which there is no index.
+	maxScannedChangeCount = 5000
 )
 
 type changeSummary struct {
-	Receipt   change.Receipt `json:"receipt"`
-	Message   string         `json:"message"`
-	FirstPath string         `json:"first_path"`
-	FileCount int            `json:"file_count"`
-	// ConflictCount includes those that Receipt omits.
-	ConflictCount int    `json:"conflict_count"`
-	Patch         string `json:"patch,omitempty"`
+	change.JSONReceipt
+	// JSONPath is the file that represents the change in a list.
+	change.JSONPath
+	Message []byte    `json:"message_base64"`
+	Time    time.Time `json:"time"`
+	// FileCount excludes assertions.
+	FileCount int `json:"file_count"`
+	// ConflictCount includes those that Conflicts omits.
+	ConflictCount int `json:"conflict_count"`
 }
 
-func summarizeChange(published *change.Published) changeSummary {
-	summary := changeSummary{Receipt: published.Receipt, Message: published.Message, FileCount: len(published.Operations)}
-	summary.ConflictCount = len(published.Conflicts)
-	summary.Receipt.Conflicts = summary.Receipt.Conflicts[:min(len(summary.Receipt.Conflicts), maxPatchedFileCount)]
-	if summary.FileCount > 0 {
-		summary.FirstPath = published.Operations[0].Path
+type changeList struct {
+	Changes []changeSummary `json:"changes"`
+	// OlderPosition is the upper bound of the next page, or 0 on the last page.
+	OlderPosition uint64 `json:"older_position"`
+}
+
+// listWrites returns the puts and deletions of published.
+func listWrites(published *change.Published) []change.Operation {
+	return slices.DeleteFunc(slices.Clone(published.Operations), func(operation change.Operation) bool { return operation.Kind == change.Assert })
+}
+
+// summarizeChange prefers a written file that filter selects, and among those one that has a conflict.
+func summarizeChange(published *change.Published, filter reader.HistoryFilter) changeSummary {
+	writes := listWrites(published)
+	summary := changeSummary{
+		JSONReceipt: change.NewJSONReceipt(published.Receipt), Message: []byte(published.Message), Time: published.GetTime(),
+		FileCount: len(writes), ConflictCount: len(published.Conflicts),
 	}
+	summary.Conflicts = summary.Conflicts[:min(len(summary.Conflicts), pageFileCount)]
+	var firstPath, selectedPath string
+	directory := strings.TrimSuffix(filter.Prefix, "/") + "/"
+	for _, write := range writes {
+		firstPath = cmp.Or(firstPath, write.Path)
+		isSelected := write.Path == filter.Path || filter.Path == "" && strings.HasPrefix(write.Path, directory) || filter.Path+filter.Prefix == ""
+		if isSelected && (selectedPath == "" || len(published.Conflicts) > 0 && published.Conflicts[0].Path == write.Path) {
+			selectedPath = write.Path
+		}
+	}
+	summary.JSONPath = change.NewJSONPath(cmp.Or(selectedPath, firstPath))
 	return summary
 }
 
-func parsePosition(text string) (uint64, error) {
-	position, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return 0, apierror.New(apierror.InvalidArgument, "position is %.32q, expected a number", text)
-	}
-	return position, nil
-}
-
-func (p *page) listChanges(ctx context.Context, query url.Values) (summaries []changeSummary, err error) {
+func (p *page) listChanges(ctx context.Context, query url.Values) (list changeList, err error) {
 	filter := reader.HistoryFilter{
-		Agent: query.Get("agent"), Path: query.Get("path"), Prefix: query.Get("prefix"), NewestFirst: true, Limit: pageChangeCount,
+		Agent: query.Get("agent"), Path: query.Get("path"), Prefix: query.Get("prefix"), NewestFirst: true, Limit: pageChangeCount + 1,
 	}
-	if text := query.Get("to"); text != "" {
-		if filter.To, err = parsePosition(text); err != nil || filter.To == 0 {
-			return nil, err
+	status := query.Get("status")
+	switch status {
+	case "":
+	case "applied", "conflict", "invalid":
+		filter.Limit = maxScannedChangeCount + 1
+	default:
+		return list, apierror.New(apierror.InvalidArgument, "status is %.32q, expected applied, conflict or invalid", status)
+	}
+	if to := query.Get("to"); to != "" {
+		if filter.To, err = p.reader.ResolvePosition(ctx, to); err != nil || filter.To == 0 {
+			return list, err
 		}
 	}
+	scannedCount := 0
 	for published, err := range p.reader.ListHistory(ctx, filter) {
 		if err != nil {
-			return nil, err
+			return list, err
 		}
-		summaries = append(summaries, summarizeChange(published))
-	}
-	return summaries, nil
-}
-
-func (p *page) describeChange(ctx context.Context, query url.Values) (summary changeSummary, err error) {
-	position, err := parsePosition(query.Get("position"))
-	if err != nil {
-		return summary, err
-	}
-	published, err := p.reader.GetChange(ctx, position)
-	if err != nil {
-		return summary, err
-	}
-	summary = summarizeChange(published)
-	summary.Patch, err = p.formatPatch(ctx, published)
-	return summary, err
-}
-
-// formatPatch returns the patch of `cutlog show`, without the files beyond the page's limits.
-func (p *page) formatPatch(ctx context.Context, published *change.Published) (string, error) {
-	var text, omissions strings.Builder
-	listShown := func(yield func(change.Difference, error) bool) {
-		fileCount := 0
-		for difference, err := range p.reader.ListChangeDifferences(ctx, published) {
-			switch fileCount++; {
-			case fileCount > maxPatchedFileCount:
-				fmt.Fprintf(&omissions, "The change has more files: run cutlog show %d\n", published.Position)
-				return
-			case err == nil && (isTooLarge(difference.Old) || isTooLarge(difference.New)):
-				fmt.Fprintf(&omissions, "%q is too large to show here: run cutlog show %d\n", difference.Path, published.Position)
-			case !yield(difference, err):
-				return
-			}
+		if scannedCount++; scannedCount > maxScannedChangeCount || len(list.Changes) == pageChangeCount {
+			list.OlderPosition = published.Position
+			break
+		}
+		if status == "" || status == published.Status.String() {
+			list.Changes = append(list.Changes, summarizeChange(published, filter))
 		}
 	}
-	lineCount := 0
-	err := patch.VisitPatches(ctx, p.reader, listShown, func(file patch.FilePatch) error {
-		for line := range bytes.Lines(file.Text) {
-			if lineCount++; lineCount <= maxPatchLineCount {
-				text.Write(line)
-			}
-		}
-		return nil
-	})
-	if lineCount > maxPatchLineCount {
-		fmt.Fprintf(&text, "The patch has %d more lines: run cutlog show %d\n", lineCount-maxPatchLineCount, published.Position)
-	}
-	return text.String() + omissions.String(), err
+	return list, nil
 }
-
-func isTooLarge(entry *change.Entry) bool { return entry != nil && entry.Size > maxPatchedFileBytes }

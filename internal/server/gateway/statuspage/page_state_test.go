@@ -1,7 +1,6 @@
 package statuspage
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -23,46 +22,27 @@ const holdResponses = `{
 	window.fetch = async (url, options) => {
 		const response = await realFetch(url, options), body = await response.json();
 		if (heldPattern.test(url)) await new Promise((release) => held.push(release));
-		return { ok: response.ok, status: response.status, json: async () => body };
+		return { ok: response.ok, headers: response.headers, status: response.status, json: async () => body };
 	};
 }`
-
-func runScript(t *testing.T, ctx context.Context, script string) string {
-	result, err := chromedp.Run(ctx, chromedp.Evaluate[string](fmt.Sprintf("String(eval(%q))", script)))
-	require.NoError(t, err)
-	return result
-}
-
-func waitForScript(t *testing.T, ctx context.Context, condition string) {
-	testcluster.WaitUntil(t, func() error {
-		if runScript(t, ctx, condition) != "true" {
-			return fmt.Errorf("%s is false", condition)
-		}
-		return nil
-	})
-}
 
 func TestPageShowsOnlyCurrentResults(t *testing.T) {
 	ctx, c := openBrowser(t), testcluster.Start(t, "--tls")
 	saveFiles := func(name string, fileCount, lineCount int, requiresPrevious bool) {
-		agent, err := c.Dial().OpenAgent(ctx, name)
-		require.NoError(t, err)
 		saved := client.Change{RequiresPrevious: requiresPrevious}
 		for index := range fileCount {
 			saved.Files = append(saved.Files, client.Put(fmt.Sprint(index), []byte(strings.Repeat("x\n", lineCount)), client.Base{}))
 		}
-		_, err = agent.Save(ctx, saved)
-		require.NoError(t, err)
+		saveChange(t, c, name, saved)
 	}
 	saveFiles("winner", 25, 1000, false)
 	saveFiles("loser", 25, 1, false)
 	saveFiles("loser", 1, 1, true)
 	getText := func(id string) string { return runScript(t, ctx, "document.getElementById('"+id+"').textContent") }
-	openChange := func(position int) {
-		runScript(t, ctx, fmt.Sprintf("document.querySelector('#history tr:nth-last-child(%d) button').click()", position))
-	}
+	openChange := func(position int) { openView(t, ctx, fmt.Sprint("change?position=", position)) }
 	searchAgent := func(name string) {
-		runScript(t, ctx, "filter.elements.agent.value = '"+name+"'; filter.requestSubmit()")
+		runScript(t, ctx, "Object.assign(document.querySelector('[name=agent]'), { value: '"+name+"' }).focus()")
+		pressEnter(t, ctx)
 	}
 
 	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(c.Servers[0]), chromedp.WaitVisible(chromedp.CSS("#token"))))
@@ -73,30 +53,31 @@ func TestPageShowsOnlyCurrentResults(t *testing.T) {
 	waitForText(t, ctx, "#history", "winner")
 
 	openChange(1)
-	waitForText(t, ctx, "#change", "winner, sequence 1")
-	assert.Equal(t, "true", runScript(t, ctx, "change.children.length < 6000"), "the patch is bounded")
+	waitForText(t, ctx, "#view", "winner, sequence 1")
+	assert.Equal(t, "true", runScript(t, ctx, "view.querySelectorAll('*').length < 6000"), "the patch is bounded")
 	openChange(3)
-	waitForText(t, ctx, "#change", "previous_not_applied")
-	assert.NotContains(t, getText("change"), "lost to")
+	waitForText(t, ctx, "#view", "previous_not_applied")
+	assert.NotContains(t, getText("view"), "lost to")
 	runScript(t, ctx, "heldPattern = /position=1|agent=winner/")
 	openChange(1)
 	openChange(2)
-	waitForText(t, ctx, "#change", "loser, sequence 1")
-	assert.True(t, strings.Contains(getText("change"), "5 more conflicts"), "the conflicts that are not shown")
+	waitForText(t, ctx, "#view", "loser, sequence 1")
+	assert.True(t, strings.Contains(getText("view"), "5 more conflicts"), "the conflicts that are not shown")
 	waitForScript(t, ctx, "releaseResponses() > 0")
-	assert.True(t, strings.HasPrefix(getText("change"), "loser"), "a superseded patch")
+	assert.NotContains(t, getText("view"), "winner, sequence 1", "a superseded patch")
 
+	openView(t, ctx, "history")
 	searchAgent("winner")
 	searchAgent("nobody")
-	waitForText(t, ctx, "#history", "none")
+	waitForText(t, ctx, "#history", "No matching change.")
 	waitForScript(t, ctx, "releaseResponses() > 0")
 	assert.NotContains(t, getText("history"), "winner", "a superseded search")
 	searchAgent("loser")
 	waitForText(t, ctx, "#history", "loser")
-	runScript(t, ctx, "older.onclick()")
-	searchAgent("loser")
-	require.Empty(t, runScript(t, ctx, "filter.elements.to.value"), "the bound of Older")
 	saveFiles("loser", 7, 1, false)
+	waitForText(t, ctx, "#history", "+6")
+	openView(t, ctx, "history?agent=loser&to=2")
+	followLink(t, ctx, "Newest")
 	waitForText(t, ctx, "#history", "+6")
 
 	waitForText(t, ctx, "#state", "healthy")

@@ -1,11 +1,8 @@
 package statuspage
 
 import (
-	"context"
 	"flag"
-	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,31 +13,6 @@ import (
 )
 
 var screenshotPath = flag.String("screenshot", "", "write the README's screenshot to this `file`")
-
-// openBrowser relies on chromedp's defaults, which pass --no-sandbox only as root.
-func openBrowser(t *testing.T) context.Context {
-	options := append(chromedp.DefaultExecAllocatorOptions[:],
-		chromedp.ExecPath(testcluster.FindProgram(t, "chromium")), chromedp.IgnoreCertErrors,
-		chromedp.DisableGPU, chromedp.WindowSize(1280, 1040),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.WSURLReadTimeout(testcluster.Timeout))
-	ctx, cancelAllocator := chromedp.NewExecAllocator(testcluster.NewContext(t), options...)
-	t.Cleanup(cancelAllocator)
-	ctx, cancelBrowser := chromedp.NewContext(ctx)
-	t.Cleanup(cancelBrowser)
-	return ctx
-}
-
-func waitForText(t *testing.T, ctx context.Context, selector, expected string) {
-	t.Helper()
-	testcluster.WaitUntil(t, func() error {
-		text, err := chromedp.Run(ctx, chromedp.Evaluate[string](fmt.Sprintf("document.querySelector(%q)?.textContent ?? ''", selector)))
-		require.NoError(t, err)
-		if !strings.Contains(text, expected) {
-			return fmt.Errorf("%s has the text %q, expected %q in it", selector, text, expected)
-		}
-		return nil
-	})
-}
 
 func TestPageShowsHealthAndHistoryAndKeepsUserTextAsText(t *testing.T) {
 	ctx, c := openBrowser(t), testcluster.Start(t, "--tls")
@@ -56,11 +28,16 @@ func TestPageShowsHealthAndHistoryAndKeepsUserTextAsText(t *testing.T) {
 	waitForText(t, ctx, "#nodes", "leader")
 	waitForText(t, ctx, "#contended", markup)
 	waitForText(t, ctx, "#history", "conflict")
-	require.NoError(t, chromedp.Do(ctx, chromedp.Click(chromedp.CSS("#history tr:last-child button"))))
-	waitForText(t, ctx, "#change .added:nth-last-child(2)", "+"+markup)
-	imageCount, err := chromedp.Run(ctx, chromedp.Evaluate[int]("document.images.length"))
-	require.NoError(t, err)
-	require.Zero(t, imageCount)
+	requireNoImages := func() { require.Equal(t, "0", runScript(t, ctx, "document.images.length")) }
+	requireNoImages()
+	for _, step := range []struct{ link, selector string }{
+		{"1", "#view .added"}, {"Open", ".content"}, {"Files", ".entries"},
+	} {
+		followLink(t, ctx, step.link)
+		waitForText(t, ctx, step.selector, markup)
+		requireNoImages()
+	}
+	followLink(t, ctx, "Status")
 
 	load := testcluster.NewCommand(t, testcluster.Invocation{
 		Environment: c.GetEnvironment(), Arguments: []string{"bench", "--agents", "5", "--rate", "50", "--files", "10", "--duration", "3m"},
@@ -84,9 +61,7 @@ func TestScreenshot(t *testing.T) {
 	}})
 	require.NoError(t, load.Start())
 	t.Cleanup(func() { _ = load.Wait() })
-	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(c.Servers[0]), chromedp.Sleep(65*time.Second),
-		chromedp.Click(chromedp.CSS("#filter button")), chromedp.Sleep(time.Second),
-		chromedp.Click(chromedp.CSS("#history button")), chromedp.Sleep(time.Second)))
+	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(c.Servers[0]), chromedp.Sleep(65*time.Second)))
 	image, err := chromedp.Run(ctx, chromedp.FullScreenshot(100))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(*screenshotPath, image, 0o644))

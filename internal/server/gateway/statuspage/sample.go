@@ -11,6 +11,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -42,6 +43,8 @@ type sample struct {
 	// Statistics and each histogram are omitted if their node does not respond; Status says why.
 	Statistics *protocol.Statistics          `json:"statistics,omitempty"`
 	Histograms map[cluster.NodeID]*histogram `json:"histograms"`
+	// ContendedPaths has the exact path of each of Statistics.ContendedFiles, whose JSON replaces bytes that are not UTF-8.
+	ContendedPaths []change.JSONPath `json:"contended_paths"`
 }
 
 func (p *page) takeSample(ctx context.Context, _ url.Values) (result sample, err error) {
@@ -65,6 +68,9 @@ func (p *page) takeSample(ctx context.Context, _ url.Values) (result sample, err
 	group.Go(func() {
 		if statistics, err := p.indexers.GetStatistics(detailContext); err == nil {
 			result.Statistics = &statistics
+			for _, file := range statistics.ContendedFiles {
+				result.ContendedPaths = append(result.ContendedPaths, change.NewJSONPath(file.Path))
+			}
 		}
 	})
 	result.Status, err = p.reader.GetStatus(ctx)
