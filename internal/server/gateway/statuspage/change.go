@@ -24,8 +24,8 @@ const (
 	maxPatchedFileBytes = 512 << 10
 	maxPageLineCount    = 5000
 	maxPageBytes        = 1 << 20
-	// contentTimeout is below requestTimeout, so that one unavailable file does not fail the page.
-	contentTimeout = 3 * time.Second
+	// contentTimeout is below reviewTimeout, so that one unavailable file does not fail the page.
+	contentTimeout = 10 * time.Second
 )
 
 type changeDetail struct {
@@ -115,7 +115,8 @@ func (p *page) describeFiles(ctx context.Context, published *change.Published, w
 			bases, err = make([]change.Entry, len(paths)), nil
 		}
 		for index, base := range bases {
-			files = append(files, fileDetail{JSONPath: change.NewJSONPath(paths[index]), Base: omitAbsent(base), Saved: &side{Entry: omitAbsent(current[index])}})
+			saved := &side{Entry: omitAbsent(current[index])}
+			files = append(files, fileDetail{JSONPath: change.NewJSONPath(paths[index]), Base: omitAbsent(base), Saved: saved})
 		}
 		return files, err
 	}
@@ -164,7 +165,8 @@ func (p *page) addPatches(ctx context.Context, files []fileDetail) {
 			if err != nil {
 				target.Error = apierror.From(err)
 			}
-			if target.Patch, target.Note = truncateLines(hunks, maxPageLineCount/len(bases), maxPageBytes/len(bases)), note; len(target.Patch) < len(hunks) {
+			target.Patch, target.Note = truncateLines(hunks, maxPageLineCount/len(bases), maxPageBytes/len(bases)), note
+			if len(target.Patch) < len(hunks) {
 				target.Note = "The patch is truncated. Select the file's name for more, or run cutlog show."
 			}
 		})

@@ -39,7 +39,8 @@ type changeList struct {
 
 // listWrites returns the puts and deletions of published.
 func listWrites(published *change.Published) []change.Operation {
-	return slices.DeleteFunc(slices.Clone(published.Operations), func(operation change.Operation) bool { return operation.Kind == change.Assert })
+	isAssertion := func(operation change.Operation) bool { return operation.Kind == change.Assert }
+	return slices.DeleteFunc(slices.Clone(published.Operations), isAssertion)
 }
 
 // summarizeChange prefers a written file that filter selects, and among those one that has a conflict.
@@ -54,7 +55,7 @@ func summarizeChange(published *change.Published, filter reader.HistoryFilter) c
 	directory := strings.TrimSuffix(filter.Prefix, "/") + "/"
 	for _, write := range writes {
 		firstPath = cmp.Or(firstPath, write.Path)
-		isSelected := write.Path == filter.Path || filter.Path == "" && strings.HasPrefix(write.Path, directory) || filter.Path+filter.Prefix == ""
+		isSelected := write.Path == cmp.Or(filter.Path, write.Path) && (filter.Prefix == "" || strings.HasPrefix(write.Path, directory))
 		if isSelected && (selectedPath == "" || len(published.Conflicts) > 0 && published.Conflicts[0].Path == write.Path) {
 			selectedPath = write.Path
 		}

@@ -59,6 +59,7 @@ func TestConflictIsReviewedByKeyboardAtPhoneWidth(t *testing.T) {
 	followLink(t, ctx, strings.TrimPrefix(shownPath, "src/"))
 	waitForText(t, ctx, ".content", `first \xff`)
 
+	saveChange(t, c, "loser", client.Change{Files: []client.Operation{newPut(path, "fourth\n", 1)}}) // only recent conflicts count
 	openView(t, ctx, "status?agent=author")
 	waitForText(t, ctx, "#contended", shownPath)
 	checkLayout(t, ctx, "phone-status")
@@ -126,7 +127,8 @@ func TestUnusualFilesAndDirectoriesHaveClearViews(t *testing.T) {
 	}
 
 	openView(t, ctx, "tree?path=wide")
-	runScript(t, ctx, "window.names = []; window.addNames = () => names.push(...[...view.querySelectorAll('td:first-child')].map((cell) => cell.textContent))")
+	runScript(t, ctx, `window.names = [];
+		window.addNames = () => names.push(...[...view.querySelectorAll("td:first-child")].map((cell) => cell.textContent))`)
 	waitForText(t, ctx, "#view", "Next entries")
 	runScript(t, ctx, "addNames()")
 	followLink(t, ctx, "Next entries")

@@ -2,12 +2,9 @@
 import { formatURL } from "./routes.js";
 
 export const NO_RESPONSE = "The gateway has not responded, so this page may be outdated.";
-// PUBLISH_TIMEOUT is the wait for a position beyond the head.
-export const PUBLISH_TIMEOUT = "3s";
 const RESPONSE_TIMEOUT_MILLISECONDS = 30000;
 
 const ERROR_SUMMARIES = {
-  unauthenticated: "Sign in with a token",
   position_expired: "This part of the history has expired",
   position_not_published: "This position does not exist yet",
   content_redacted: "This version was redacted",
@@ -21,6 +18,7 @@ const ERROR_SUMMARIES = {
 export const gatewayEvents = new EventTarget();
 
 export function convertError({ code, message }) {
+  if (code === "unauthenticated") return new Error("This page needs a token that is valid. Sign in above.");
   const summary = ERROR_SUMMARIES[code];
   return Object.assign(new Error(`${summary ?? "The request failed"}: ${message}`), { isPermanent: Boolean(summary) });
 }

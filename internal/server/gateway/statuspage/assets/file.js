@@ -1,5 +1,5 @@
 // One version of a file, and the file's history.
-import { fetchResponse, PUBLISH_TIMEOUT, readBlob } from "./api.js";
+import { fetchResponse, readBlob } from "./api.js";
 import { createControls, createElement, createError, createNote, createPanel } from "./dom.js";
 import { createChangeList } from "./history.js";
 import { createField, createForm, createLink, createPathHeading } from "./routes.js";
@@ -11,7 +11,7 @@ const MAX_SHOWN_LINE_COUNT = 5000;
 // change selects the content that the change at that position put, even if it lost.
 function fetchFile({ path = "", at, change }, headers) {
   const route = change ? `v1/history/${encodeComponent(change)}/files` : "v1/files";
-  return fetchResponse(`${route}/${encodeComponent(path)}`, { at: change ? "" : at, timeout: PUBLISH_TIMEOUT }, headers);
+  return fetchResponse(`${route}/${encodeComponent(path)}`, { at: change ? "" : at }, headers);
 }
 
 // A link cannot send the token, so the content passes through a blob.

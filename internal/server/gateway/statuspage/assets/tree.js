@@ -1,5 +1,5 @@
 // One directory at one position.
-import { fetchResponse, PUBLISH_TIMEOUT, readLines } from "./api.js";
+import { fetchResponse, readLines } from "./api.js";
 import { createControls, createNote, createPanel, createRow, createTable } from "./dom.js";
 import { createField, createForm, createLink, createPathHeading } from "./routes.js";
 import { formatCount, formatLine, getText } from "./text.js";
@@ -14,7 +14,7 @@ function createEntryRow(entry, at) {
 }
 
 async function loadDirectory({ path, at, after }) {
-  const response = await fetchResponse("v1/tree", { prefix: path, at, start_after: after, depth: 1, timeout: PUBLISH_TIMEOUT });
+  const response = await fetchResponse("v1/tree", { prefix: path, at, start_after: after, depth: 1 });
   const position = response.headers.get("Cutlog-Position"); // links stay at it while saves arrive
   const entries = await readLines(response, PAGE_ENTRY_COUNT + 1);
   const hasMore = entries.splice(PAGE_ENTRY_COUNT).length > 0;
