@@ -50,7 +50,7 @@ func TestEveryInterfaceAfterCollection(t *testing.T) {
 	require.Contains(t, f.runCommand(1, "gc --before 8"), "position_not_published")
 	f.runCommand(2, "gc")
 	require.Equal(t, "four\n", f.Run("cat", "file", "--at", "4"))
-	require.Contains(t, f.sendRequest(http.StatusOK, "GET", "/page/change?position=5", ""), "-four")
+	require.Contains(t, string(f.getPageFile(5, "file").Saved.Patch), "-four")
 	require.Equal(t, "7\n", f.Run("backup"))
 	require.Equal(t, summary, f.Run("gc", "--before", "boundary", "--force"))
 
@@ -113,8 +113,13 @@ func (f *fixture) checkHTTP(history string) {
 	require.JSONEq(f.t, strings.TrimSuffix(retention, "}")+`,"tags":[{"name":"kept","position":2}],"dry_run":false}`,
 		f.sendRequest(http.StatusOK, "POST", "/v1/gc?before=5&force=true&timeout=3m", ""))
 	require.JSONEq(f.t, `{"position":7}`, f.sendRequest(http.StatusOK, "POST", "/v1/backup?timeout=3m", ""))
-	require.NotContains(f.t, f.sendRequest(http.StatusGone, "GET", "/page/change?position=5", ""), "four")
-	require.Equal(f.t, 3, strings.Count(f.sendRequest(http.StatusOK, "GET", "/page/history", ""), `"receipt"`))
+	f.sendRequest(http.StatusGone, "GET", "/page/change?position=4", "")
+	for _, position := range []uint64{5, 6} { // the base of both was collected
+		file := f.getPageFile(position, "file")
+		require.True(f.t, file.LacksBase)
+		require.NotContains(f.t, string(file.Saved.Patch), "four")
+	}
+	require.Equal(f.t, 3, strings.Count(f.sendRequest(http.StatusOK, "GET", "/page/history", ""), `"sequence"`))
 
 	const body = `{"epoch":1,"files":[{"op":"put","path":"file","base_version":%d,"content":%q}]}`
 	for _, content := range []string{"four\n", "other\n"} {

@@ -229,9 +229,12 @@ func TestEveryInterfaceAfterRedaction(t *testing.T) {
 	} {
 		require.Regexp(t, expected, f.runCommand(0, "%s", commandLine), commandLine)
 	}
-	for _, target := range []string{"/v1/files/config?at=leaked", changeTarget, "/v1/archive?at=leaked", "/page/change?position=2"} {
+	for _, target := range []string{"/v1/files/config?at=leaked", changeTarget, "/v1/archive?at=leaked"} {
 		require.Contains(t, f.sendRequest(http.StatusGone, "GET", target, ""), `"content_redacted"`)
 	}
+	redactedSide := f.getPageFile(2, "config").Saved
+	require.Equal(t, "content_redacted", redactedSide.Error.Code)
+	require.Empty(t, redactedSide.Patch)
 	require.Contains(t, f.callTool("read_file", `{"path":"config","at":"leaked"}`), "content_redacted")
 
 	// The process's cache still has these versions.
