@@ -28,7 +28,7 @@ type lazySurvey struct {
 	// listings are those of the target's directories that are local or have a claimed path.
 	listings map[string]storedtree.Listing
 	files    map[string]client.Entry
-	// isKnown holds the claimed paths, the deferred deletions, the paths at which a moved file got its conflict, and the directories above them.
+	// isKnown holds the claimed paths, the deferred deletions, the paths of moved files with a conflict, and the directories above them.
 	isKnown map[string]bool
 }
 
