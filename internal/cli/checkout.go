@@ -47,7 +47,9 @@ func newCheckoutCommand() *cobra.Command {
 			return err
 		}
 		defer local.Close()
-		return flags.syncCheckout(local, store, positions[0])
+		cache := flags.openOptionalCache()
+		defer cache.Close()
+		return flags.syncCheckout(local, store, cache, positions[0])
 	}
 	return command
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/contentcache"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
@@ -44,6 +45,11 @@ func newSaveCommand() *cobra.Command {
 		if err := resolvePathLists(&options.Paths, &options.ResolvedPaths, &options.IncludedPaths, &options.AssertedPaths); err != nil {
 			return err
 		}
+		var cache *contentcache.Cache
+		if *rebases {
+			cache = flags.openOptionalCache()
+			defer cache.Close()
+		}
 		local, err := flags.openCheckout(checkout.Open)
 		if err != nil {
 			return err
@@ -60,7 +66,7 @@ func newSaveCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		result, err := flags.saveCheckout(local, store, options, *rebases)
+		result, err := flags.saveCheckout(local, store, cache, options, *rebases)
 		if err := releaseCheckout(local, checkout.AdviseSync(err)); err != nil {
 			return err
 		}
@@ -75,7 +81,7 @@ func newSaveCommand() *cobra.Command {
 }
 
 func (f *storeFlags) saveCheckout(
-	local *checkout.Checkout, store *client.Client, options checkout.SaveOptions, rebases bool,
+	local *checkout.Checkout, store *client.Client, cache *contentcache.Cache, options checkout.SaveOptions, rebases bool,
 ) (*checkout.SaveResult, error) {
 	timeout := max(f.timeout, defaultWriteTimeout)
 	if rebases {
@@ -86,8 +92,6 @@ func (f *storeFlags) saveCheckout(
 	if !rebases {
 		return local.Save(ctx, store, options)
 	}
-	cache := f.openOptionalCache()
-	defer cache.Close()
 	return local.SaveWithRebase(ctx, store, cache, options, time.Now().Add(f.timeout))
 }
 

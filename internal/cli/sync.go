@@ -32,6 +32,8 @@ func newSyncCommand() *cobra.Command {
 		if err := resolvePathLists(&added, &removed); err != nil {
 			return err
 		}
+		cache := flags.openOptionalCache()
+		defer cache.Close()
 		local, err := flags.openCheckout(checkout.Open)
 		if err != nil {
 			return err
@@ -52,7 +54,7 @@ func newSyncCommand() *cobra.Command {
 		if err := local.ChangePrefixes(command.Context(), store, added, removed, positions[0]); err != nil {
 			return err
 		}
-		return flags.syncCheckout(local, store, positions[0])
+		return flags.syncCheckout(local, store, cache, positions[0])
 	}
 	return command
 }
@@ -89,6 +91,7 @@ func openContentCache() (*contentcache.Cache, error) {
 }
 
 // openOptionalCache returns nil, with a warning, if the content cache does not open.
+// It must precede openCheckout: the cache may be inside a mount, which creates no file while a command holds its lock.
 func (f *storeFlags) openOptionalCache() *contentcache.Cache {
 	cache, err := openContentCache()
 	if err != nil {
@@ -97,9 +100,7 @@ func (f *storeFlags) openOptionalCache() *contentcache.Cache {
 	return cache
 }
 
-func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client, position uint64) error {
-	cache := f.openOptionalCache()
-	defer cache.Close()
+func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client, cache *contentcache.Cache, position uint64) error {
 	result, err := local.Sync(f.command.Context(), store, cache, position)
 	if err := releaseCheckout(local, err); err != nil {
 		return err
