@@ -137,7 +137,7 @@ func TestMountWorksWithoutRoot(t *testing.T) {
 		t.Skip("every other test of this package runs without root")
 	}
 	const nobody = 65534
-	f := startFixture(t, tree{"d/file": "1\n"})
+	f := startFixture(t, tree{"d/file": "1\n", "locked/edited": "1\n", "locked/inner/file": "1\n"})
 	if info, err := os.Stat("/dev/fuse"); err != nil || info.Mode()&0o006 != 0o006 {
 		t.Skip("only root may open /dev/fuse")
 	}
@@ -160,10 +160,15 @@ func TestMountWorksWithoutRoot(t *testing.T) {
 	}
 	mounted.start()
 	runScript("echo 2 >>d/file; chmod 444 d/file; cp d/file d/copy")
+	// A directory's permissions restrict programs, and not the download of its files.
+	runScript(`chmod 555 locked; echo 2 >>locked/edited; chmod -R a-w locked; chmod 0 locked; chmod 555 locked; mkdir -m 500 made
+		for path in locked/new locked/inner/new made/new; do if touch $path; then exit 1; fi; done
+		test "$(stat -c %a locked made | xargs)" = "555 500"; chmod u+w made; touch made/new`)
 	mounted.kill()
 	mounted.start()
 	runScript("cutlog save --rebase; cutlog sync")
 	require.Equal(t, "1\n2\n", f.Run("cat", "d/copy"))
+	require.Equal(t, "1\n2\n", f.Run("cat", "locked/edited"))
 	mounted.stop()
 	mounts, err := os.ReadFile("/proc/self/mounts")
 	require.NoError(t, err)

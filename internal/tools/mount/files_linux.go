@@ -268,6 +268,9 @@ func (f *fileSystem) setAttributes(changed *node, in *fuse.SetAttrIn) error {
 		}
 	}
 	if mode, isSet := in.GetMode(); isSet && err == nil {
+		if changed.directory != nil {
+			mode = changed.directory.setMode(mode)
+		}
 		err = unix.Chmod(path, mode)
 	}
 	if in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 && err == nil {

@@ -132,7 +132,7 @@ func (f *fileSystem) fillEntry(out *fuse.EntryOut, parent *node, name, path stri
 	}
 	child.lookupCount++
 	out.NodeId = child.id
-	f.fillAttributes(&out.Attr, child.id, found)
+	f.fillAttributes(&out.Attr, child, found)
 	out.SetEntryTimeout(getCacheTimeout(path))
 	out.SetAttrTimeout(getCacheTimeout(path))
 }
@@ -197,7 +197,7 @@ func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.At
 		if err != nil {
 			return err
 		}
-		f.fillAttributes(&out.Attr, current.id, found)
+		f.fillAttributes(&out.Attr, current, found)
 		path, err := current.getPath()
 		if out.SetTimeout(getCacheTimeout(path)); err != nil && found.info == nil {
 			out.Nlink = 0

@@ -196,9 +196,19 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 }
 
 func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.convertError(f.createChild(in.NodeId, name, in.Mode, out, func(parent int, name string) error {
-		return unix.Mkdirat(parent, name, in.Mode)
-	}))
+	backingMode := in.Mode | syscall.S_IRWXU
+	err := f.createChild(in.NodeId, name, backingMode, out, func(parent int, name string) error {
+		return unix.Mkdirat(parent, name, backingMode)
+	})
+	if err != nil {
+		return f.convertError(err)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	created := f.nodes[out.NodeId].directory
+	created.setMode(in.Mode)
+	out.Mode &^= created.deniedPermissions
+	return fuse.OK
 }
 
 func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {

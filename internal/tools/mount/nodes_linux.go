@@ -34,6 +34,15 @@ type directoryNode struct {
 	children map[string]*node
 	// absentNames are the negative entries that the kernel may have cached.
 	absentNames map[string]bool
+	// deniedPermissions are the owner's bits that a program has cleared. Only the kernel enforces
+	// them, and the backing directory keeps them, because a claim has to create files in it.
+	deniedPermissions uint32
+}
+
+// setMode returns the mode for the backing directory.
+func (d *directoryNode) setMode(mode uint32) uint32 {
+	d.deniedPermissions = syscall.S_IRWXU &^ mode
+	return mode | syscall.S_IRWXU
 }
 
 // getPath fails with ESTALE if n or a directory above it has left the tree. The kernel then looks up the path again.

@@ -172,7 +172,7 @@ var lazyFileModes = map[client.Mode]uint32{
 	client.ModeFile: syscall.S_IFREG | 0o666, client.ModeExecutable: syscall.S_IFREG | 0o777, client.ModeSubmodule: syscall.S_IFDIR | 0o777,
 }
 
-func (v *view) fillAttributes(attributes *fuse.Attr, id uint64, found object) {
+func (v *view) fillAttributes(attributes *fuse.Attr, current *node, found object) {
 	lastSyncTime := v.overlay.SyncTimes.FindModificationTime(v.overlay.Position)
 	switch {
 	case found.info != nil:
@@ -193,7 +193,8 @@ func (v *view) fillAttributes(attributes *fuse.Attr, id uint64, found object) {
 		attributes.SetTimes(&modificationTime, &modificationTime, &modificationTime)
 	}
 	// One link tells find(1) that the number of subdirectories is unknown.
-	if attributes.Ino = id; found.isDirectory() {
+	if attributes.Ino = current.id; current.directory != nil {
 		attributes.Nlink = 1
+		attributes.Mode &^= current.directory.deniedPermissions
 	}
 }
