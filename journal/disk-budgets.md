@@ -73,3 +73,15 @@ With the archive down for 300 s, at 100 saves/s, no save and no read failed. Tes
 The archive grew by 5.7 KB for each save, without a snapshot of content. A record alone has 3.7 KB, losers included, so the goal of 4 KB with snapshots needs smaller records, or no content for losers.
 On a tree of 2,000 files, with its snapshots, it was 6.2 KB.
 The first attempt gave 16.7 KB, because it counted the snapshot of the preloaded tree, which is written in the background after `backup` has returned.
+
+One run on 32 quiet cores, at 1,600 saves/s on 160,000 files, for 22 s each:
+
+| | Save p99 | Head read p99 |
+| --- | --- | --- |
+| no archive | 56 ms | 10 ms |
+| checkpoints | 61 ms | 13 ms |
+| `gc`, repeated | 50 ms | 7 ms |
+| `backup --verify`, repeated | 96 ms | 83 ms |
+| the archive down for 25 s | 38 ms | 6 ms |
+
+The baseline's own spread is wider than the goal of 1.2 times. `backup --verify` reads without the scrub's pacing. That run counted 20 KB of archive for each save; the cause was not examined.

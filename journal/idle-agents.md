@@ -77,3 +77,18 @@ Pages have no index by name. Subscriptions know their log ID, and send it. A loo
 
 Both kinds of snapshot are uploaded only after at least as many bytes of history, so they are no cost of each checkpoint.
 A live file stores 29 bits of its writer's log ID, which a million names a night would exhaust in 18 months, with wrong versions as the result. The leader now refuses a name beyond 500 million.
+
+## On 32 quiet cores
+
+One run of `scripts/bench-agent-names`, which stopped at its time limit, before the goal's 30 million changes.
+
+| | 5.0 million changes, 167,000 names | 19.1 million, 637,000 names | Ratio |
+| --- | --- | --- | --- |
+| Save-to-outcome p99 | 11.6 ms | 11.6 ms | 1.00 |
+| Resident: sequencer | 179 MiB | 188 MiB | 1.05 |
+| resolver | 660 MiB | 698 MiB | 1.06 |
+| indexer, with a live heap of 150 MiB | 1,531 MiB | 1,795 MiB | 1.17 |
+| log server | 170 MiB | 163 MiB | 0.96 |
+| A sequencer's store | 92 MiB | 307 MiB | 3.4 |
+
+An emptied sequencer was ready after 2.8 s, and an emptied resolver after 0.4 s. The store grew by 480 bytes for each name, not 110; the difference was not examined.

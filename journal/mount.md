@@ -56,3 +56,5 @@ A sync is slower when the kernel has cached the whole tree, because every cached
 
 The differences across a million positions did not end within 7.8 s, so that case paid for both. The mount now skips them above 16 positions for each cached directory.
 The case still misses the target: it costs one listing for each cached directory, whatever the distance. A cheaper listing of differences, or `FUSE_NOTIFY_INC_EPOCH` (not in go-fuse 2.12), would fix it.
+
+One later run on 32 quiet cores: ready in 38 to 51 ms, 44 to 45 MiB idle, 306 MiB at the peak of a walk, and 54 to 64 ms for the sync across a million positions. After the walk, that sync took 3.2 s.

@@ -93,3 +93,18 @@ a decoded copy of the tree in memory, which the index's bound excludes.
 Pages hold no bulk permit, so builds and lookups of winners do not queue behind them. With 100 agents that search without a pause, the saves' p99 was 46, 475, 57 and 116 ms in four runs,
 against 27 to 203 ms without searches: this machine cannot show a factor of 1.5. The searches then took 8 to 13 s, because they get an eighth of each indexer's processors.
 `scripts/bench_search.py` measures all of the above.
+
+## On 32 quiet cores
+
+One run at 500,000 files and 2,000 saves/s; docs/search.md has its main figures. The index took 485 MB at first, and 948 MB after the loads.
+
+| Load | Servers' CPU in 11 s | Save p99 | Search median, p99 | Work for each search |
+| --- | --- | --- | --- | --- |
+| no search, twice | 38.8 and 38.0 s | 57 and 22 ms | | |
+| a search every 0.2 s | 68 s | 52 ms | 0.05, 0.12 s | 0.5 s |
+| every second | 52 s | 24 ms | 0.12, 0.62 s | 1.4 s |
+| every 5 s (two searches) | 53 s | 30 ms | 0.73, 1.15 s | 6.4 s |
+| 100 agents | 211 s | 71 ms | 2.3, 4.7 s | 0.3 s |
+| 95 agents, and 5 that scan | 300 s | 61 ms | 6.2, 8.2 s | 1.1 s |
+
+The saves' p99 under 100 agents misses the goal of 1.5 times against the quieter baseline. Both baselines ran with a loaded index, so the cost while nobody searches is still unmeasured.

@@ -10,5 +10,5 @@ import (
 
 func TestSaveWhoseReceiptWasCollectedIsNotReportedAsRefused(t *testing.T) {
 	err := newTools(nil, "model").reportRefusal(nil, protocol.NewSequenceExpiredError("model", 1))
-	require.ErrorContains(t, err, "the change was saved; do not save it again")
+	require.ErrorContains(t, err, "receipt has expired; do not save it again")
 }

@@ -77,7 +77,7 @@ func (t *tools) reportUnknownOutcome(agent *client.Agent, sequence uint64, cause
 // reportRefusal takes any final error of a save. It lets the next save open the agent again if another writer has fenced it.
 func (t *tools) reportRefusal(agent *client.Agent, refusal error) error {
 	if errors.Is(refusal, client.ErrSequenceExpired) {
-		return fmt.Errorf("the change was saved; do not save it again, but read its files to see whether it applied: %w", refusal)
+		return fmt.Errorf("the change's receipt has expired; do not save it again, but read its files to see whether it applied: %w", refusal)
 	}
 	if !errors.Is(refusal, client.ErrFenced) {
 		return fmt.Errorf("nothing was saved: %w", refusal)
