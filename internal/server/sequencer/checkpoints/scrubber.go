@@ -42,8 +42,6 @@ type scrubber struct {
 	startedID, requestedID, finishedID, checkedID uint64
 	// outdatedID is that of the last pass that began before a rebuild. It may not have read the files that the rebuild continues.
 	outdatedID uint64
-	// nextSuspicionAt limits the passes that failing checkpoints cause.
-	nextSuspicionAt time.Duration
 }
 
 type readPass struct {
@@ -60,9 +58,7 @@ func (s *scrubber) requestCheck() { s.isCheckCurrent = false }
 
 // suspectDamage looks for the cause of a failing step, which may have read a lost object.
 func (s *scrubber) suspectDamage() {
-	if a := s.archiver; a.Now >= s.nextSuspicionAt {
-		s.nextSuspicionAt, s.nextPassAt = a.Now+a.Limits.RestorePointInterval, 0
-	}
+	s.nextPassAt = 0
 	s.requestCheck()
 }
 

@@ -169,3 +169,21 @@ func TestArchiveThatIsEmptiedDuringAnAttemptIsRebuilt(t *testing.T) {
 	require.Empty(t, h.runPolls((*Machine).PollRebuild).Failure)
 	require.EqualValues(t, 9, h.readMarker().Head.Position)
 }
+
+func TestEachFailingJobStartsAPass(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	for _, position := range []uint64{10, 20} {
+		h.editResult = nil
+		last := h.backUp(position)
+		h.runPolls((*Machine).PollScrub)
+		h.bucket.GetObjects()[h.findStateKey(last)][0]++
+		h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
+			if result.Kind == protocol.SlotJob && !h.isRebuilding {
+				result.IsDone, result.Failure = false, "a file of the last checkpoint is corrupt"
+			}
+		}
+		h.requestCut(1, position+1)
+		h.advanceTime(time.Minute)
+		require.Equal(t, position+1, h.readMarker().Head.Position)
+	}
+}
