@@ -123,3 +123,15 @@ func TestImportDoesNotRestoreWhatAnUnrecordedExportHad(t *testing.T) {
 	original["upstream"] = "2"
 	f.requireTreeAfterImport("", original)
 }
+
+func TestImportChecksUnrecordedExportsBeforeAMergedOne(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startUpgradedFixture(t, tree{"reverted": text})
+	f.Run("revert", f.SaveFiles("bad", tree{"reverted": text + "bad\n"}))
+	f.commitEdits(tree{"reverted": text + "bad\n"})
+	f.SaveFiles("agent", tree{"created": "1"})
+	f.runCommand(0, "export . --branch night")
+	f.runGit("merge", "--no-edit", "night")
+	f.requireConflicts("reverted")
+	f.requireTreeAfterImport("--on-conflict store", tree{"reverted": text, "created": "1"})
+}

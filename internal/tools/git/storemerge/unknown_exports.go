@@ -48,7 +48,7 @@ func (b *Bases) checkUnknownExports(ctx context.Context, storeTree, result strin
 		return "", err
 	}
 	if mayLackRecords {
-		if err := check.checkUnrecordedExports(ctx, b.ancestors[len(b.ancestors)-1].position); err != nil {
+		if err := check.checkUnrecordedExports(ctx, b.findLastImportPosition()); err != nil {
 			return "", err
 		}
 	}
@@ -65,6 +65,16 @@ func (b *Bases) checkUnknownExports(ctx context.Context, storeTree, result strin
 		return result, nil
 	}
 	return b.merger.overlayTree(ctx, result, storeTree, slices.Collect(maps.Keys(check.conflicts)))
+}
+
+// findLastImportPosition skips the merged exports: git's merge of one keeps what a squash took from an earlier export.
+func (b *Bases) findLastImportPosition() uint64 {
+	for index, listed := range slices.Backward(b.ancestors) {
+		if listed.record.Commit != "" || index == 0 {
+			return listed.position
+		}
+	}
+	return 0
 }
 
 func (c unknownExportCheck) checkExpiredExports(ctx context.Context) error {
