@@ -172,3 +172,15 @@ func TestRedactedVersionsAreOmittedAndNotRestored(t *testing.T) {
 	f.mergeBranch("night")
 	require.Equal(t, expected, gittest.ReadTree(t, f.repository))
 }
+
+// The store still serves the head of the last collected position, but not its files.
+func TestExportAfterAnExactImportAtTheLastCollectedPosition(t *testing.T) {
+	f := startArchivedGitFixture(t, tree{"a": "1"})
+	position := f.SaveFiles("agent", tree{"b": "1"})
+	f.commitEdits(tree{"a": "2"})
+	f.runCommand(0, "import .")
+	f.Run("gc", "--before", position, "--force")
+	f.runCommand(0, "export . --branch night")
+	f.mergeBranch("night")
+	require.Equal(t, tree{"a": "2", "b": "1"}, gittest.ReadTree(t, f.repository))
+}

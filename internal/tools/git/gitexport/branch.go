@@ -113,7 +113,7 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 // as an export would write it. Starting from that tree saves writing and verifying all files. Otherwise it returns zero.
 func (r *exportRun) findExactImport(ctx context.Context, base protocol.ImportRecord) (none checkpoint) {
 	record := r.lineage.FindImport(lineage.IsExactImport)
-	if record.Commit == "" || r.lineage.HasModes(record.Commit) || r.lineage.HasModes(base.Commit) {
+	if record.Commit == "" || !r.hasTree(record.Position) || r.lineage.HasModes(record.Commit) || r.lineage.HasModes(base.Commit) {
 		return none
 	}
 	isIrregular, err := gitrepo.Tree{Repository: r.Repository, ID: record.Commit}.HasIrregularEntry(ctx, base.Commit)
