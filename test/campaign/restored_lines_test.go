@@ -54,6 +54,18 @@ func TestRenameOntoANewPathOfTheOtherSideConflictsInBothPaths(t *testing.T) {
 			tree{"a": text + "agent\n", "b/file": "created\n"}, tree{"a": absent, "b": text},
 			tree{"a": text + "agent\n", "b/file": "created\n", "c": other}, "store", []string{"a", "b"},
 		},
+		"below a file": {
+			tree{"a": text + "agent\n", "b": "created\n"}, tree{"a": absent, "b/file": text},
+			tree{"a": text + "agent\n", "b": "created\n", "c": other}, "store", []string{"a", "b"},
+		},
+		"below a file, and the rename wins": {
+			tree{"a": text + "agent\n", "b": "created\n"}, tree{"a": absent, "b/file": text},
+			tree{"b/file": text + "agent\n", "c": other}, "source", []string{"a", "b"},
+		},
+		"below a file, by the store": {
+			tree{"a": absent, "b/file": text}, tree{"b": "created\n"},
+			tree{"a": text, "b": "created\n", "c": other}, "source", []string{"b"},
+		},
 		"onto another rename": {
 			tree{"a": text + "agent\n", "c": absent, "b": other}, tree{"a": absent, "b": text},
 			tree{"a": text + "agent\n", "b": other}, "store", []string{"a", "b"},

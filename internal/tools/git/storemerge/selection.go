@@ -54,10 +54,12 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 		return err
 	}
 	maps.DeleteFunc(absentPaths, func(filePath string, _ bool) bool { return baseFiles[filePath].Mode != 0 })
+	pathCount := len(s.paths)
 	lacksDirectory, err := s.addDirectoryConflicts(ctx, directories, absentPaths)
 	if err != nil {
 		return err
 	}
+	mayDisplaceFiles := s.Winner == protocol.SourceWins && len(s.paths) > pathCount
 	if len(absentPaths) > 0 {
 		if err := s.addDeletedExportedPaths(ctx, base); err != nil {
 			return err
@@ -68,7 +70,7 @@ func (s pathSelection) addRelatedPaths(ctx context.Context, base, theirs string)
 	if err != nil {
 		return err
 	}
-	mayHaveRenames := len(baseFiles) > 0 || lacksDirectory || len(storedBaseFiles) < len(storedPaths)
+	mayHaveRenames := len(baseFiles) > 0 || lacksDirectory || mayDisplaceFiles || len(storedBaseFiles) < len(storedPaths)
 	for _, listed := range s.exports {
 		if mayHaveRenames {
 			break

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -75,7 +76,7 @@ func (w *Workspace) resolveUnions(ctx context.Context, result Result, stages map
 	return result, err
 }
 
-// listRenameCollisions returns a conflict for each rename to a path that both sides have, as a file or a directory, and the base lacks.
+// listRenameCollisions returns a conflict for each rename to or below a new path that both sides have, as a file or a directory.
 func (w *Workspace) listRenameCollisions(
 	ctx context.Context, merge Merge, stages map[string]stageFiles, commits []string,
 ) (collisions []Conflict, _ error) {
@@ -95,8 +96,10 @@ func (w *Workspace) listRenameCollisions(
 			return nil, err
 		}
 		for oldPath, newPath := range newPaths {
-			if isCollision[newPath] {
-				collisions = append(collisions, Conflict{RenameCollision, []string{oldPath, newPath}})
+			for ; newPath != "."; newPath = path.Dir(newPath) {
+				if isCollision[newPath] {
+					collisions = append(collisions, Conflict{RenameCollision, []string{oldPath, newPath}})
+				}
 			}
 		}
 	}
