@@ -78,7 +78,7 @@ func (f *fileSystem) finishCommand(mayHaveWritten bool) error {
 	notifications, err := f.reloadCheckout(mayHaveWritten)
 	f.mutex.Lock()
 	f.isCommandRunning = false
-	f.reads.reopenIfDeleted()
+	f.reads.finishCommand()
 	f.flushReadLog()
 	f.mutex.Unlock()
 	f.unlockNamespace()

@@ -88,7 +88,10 @@ func (f *fileSystem) getLazyEntry(id uint64) (*client.Entry, *storedtree.Tree) {
 
 func (f *fileSystem) recordRead(opened *node) {
 	if path, err := opened.getPath(); err == nil && (opened.entry != nil || f.overlay.ClaimedFiles[path]) {
-		if f.reads.addPath(path); !f.isCommandRunning {
+		if f.isCommandRunning {
+			f.reads.holdPath(path)
+		} else {
+			f.reads.addPath(path)
 			f.flushReadLog()
 		}
 	}

@@ -17,6 +17,16 @@ type readLog struct {
 	// isLogged holds the hashes of the paths in file and in pending.
 	isLogged map[uint64]struct{}
 	pending  []byte
+	// heldPaths were read during a command, which may delete the log.
+	heldPaths map[string]struct{}
+}
+
+// holdPath is addPath during a command.
+func (l *readLog) holdPath(path string) {
+	if l.heldPaths == nil {
+		l.heldPaths = map[string]struct{}{}
+	}
+	l.heldPaths[path] = struct{}{}
 }
 
 func (l *readLog) addPath(path string) {
@@ -48,10 +58,14 @@ func (l *readLog) flush() (err error) {
 	return nil
 }
 
-// reopenIfDeleted starts a new log after a save. The reads during that save belong to the new one.
-func (l *readLog) reopenIfDeleted() {
+// finishCommand starts a new log after a save. The reads during that save belong to the new one.
+func (l *readLog) finishCommand() {
 	if l.file != nil && !localfs.HasPath(l.root, checkout.ReadLogPath) {
 		l.file.Close()
 		l.file, l.isLogged = nil, nil
 	}
+	for path := range l.heldPaths {
+		l.addPath(path)
+	}
+	l.heldPaths = nil
 }

@@ -166,7 +166,7 @@ func (n *Node) startCampaign() {
 }
 
 // raiseTerm moves the node to term if that is higher. A leader or candidate that
-// is deposed this way has no known rival, so it campaigns at once.
+// is deposed this way campaigns at once, unless it has chosen a successor, whose term this may be.
 func (n *Node) raiseTerm(term uint64) {
 	if term <= n.log.state.Term {
 		return
@@ -177,7 +177,7 @@ func (n *Node) raiseTerm(term uint64) {
 	}
 	// Raft accepts a response from a local address even with an empty membership.
 	n.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raft.LocalAppendThread), Term: &term})
-	if status.RaftState != raft.StateFollower {
+	if status.RaftState != raft.StateFollower && status.LeadTransferee == raft.None {
 		n.startCampaign()
 	}
 }

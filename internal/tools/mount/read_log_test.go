@@ -1,0 +1,31 @@
+package mount
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
+)
+
+func TestFileThatIsReadAgainDuringASaveEntersTheNextLog(t *testing.T) {
+	root, err := os.OpenRoot(t.TempDir())
+	require.NoError(t, err)
+	defer root.Close()
+	require.NoError(t, root.Mkdir(localfs.StateDirectory, 0o700))
+	log := readLog{root: root}
+	log.addPath("read-again")
+	log.addPath("read-once")
+	require.NoError(t, log.flush())
+
+	log.holdPath("read-again")
+	require.NoError(t, root.Remove(checkout.ReadLogPath))
+	log.finishCommand()
+	require.NoError(t, log.flush())
+	defer log.file.Close()
+	content, err := root.ReadFile(checkout.ReadLogPath)
+	require.NoError(t, err)
+	require.Equal(t, "read-again\x00", string(content))
+}
