@@ -85,3 +85,6 @@ One run on 32 quiet cores, at 1,600 saves/s on 160,000 files, for 22 s each:
 | the archive down for 25 s | 38 ms | 6 ms |
 
 The baseline's own spread is wider than the goal of 1.2 times. `backup --verify` reads without the scrub's pacing. That run counted 20 KB of archive for each save; the cause was not examined.
+
+On disks of 256 MiB and the same machine, 90 s at 1,600 saves/s and 90 s at 8,000 small changes/s had no failed save. The fullest disk reached 61%, but none turned over five times: the log servers wrote 3.9 times their size.
+The archive took 9.7 KB for each save on that tree of 2,000 files.

@@ -75,3 +75,8 @@ The client returns only its last receipt, so the verification reads the attempts
 
 Concurrent `put --rebase` commands share the default agent, and fence each other. A fenced rebase looked like one that a later change of the same agent had overtaken, and returned the conflict.
 The first two fixes each covered one cause: `sequence_reused` before the append, and after it. The third cause was that a fenced agent's next sequence can be behind its last receipt.
+
+## The scaled campaign
+
+Three runs of `bench --profile campaign --rebase` at 8% of its size, on 32 cores, with an archive. In two, every edit that merged cleanly was applied within 1 s (p99 of 94 and 104 ms in the burst).
+In the third the burst overloaded the machine: 73% within 1 s, and a p99 of 9 s. Such a collapse also occurs without `--rebase` and without an archive when the host is busy; its cause was not profiled.

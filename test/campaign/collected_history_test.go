@@ -184,3 +184,13 @@ func TestExportAfterAnExactImportAtTheLastCollectedPosition(t *testing.T) {
 	f.mergeBranch("night")
 	require.Equal(t, tree{"a": "2", "b": "1"}, gittest.ReadTree(t, f.repository))
 }
+
+func TestResumedImportAfterACollectionUndoesNoEdit(t *testing.T) {
+	f := startArchivedGitFixture(t, tree{"a": "1"})
+	f.commitEdits(tree{"a": "2", "b": "added"})
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
+	f.SaveFiles("agent", tree{"a": "1", "b": absent})
+	f.collectHistory()
+	f.requireRefusal(exitConflict, "import .", "the interrupted import may have saved it")
+	f.requireTreeAfterImport("--on-conflict store", tree{"a": "1"})
+}

@@ -107,7 +107,9 @@ func (c *commitImport) saveCommit(ctx context.Context) (err error) {
 	pass, replaces := &upload{base: c.head}, c.options.Replace
 	c.merger.Winner = c.options.Winner
 	if writers := c.unfinished.Writers; len(writers) > 0 && !c.options.Replace {
-		if !c.unfinished.IsExpired {
+		if c.unfinished.IsExpired {
+			c.merger.ExpiredAttempt = &writers[0]
+		} else {
 			pass.base, replaces = c.store.NewSnapshot(writers[0].Position), writers[0].IsReplace
 			pass.skippedPaths = c.unfinished.ListPathsWrittenAfter(writers[0].Position)
 		}
