@@ -191,6 +191,7 @@ func TestResumedImportAfterACollectionUndoesNoEdit(t *testing.T) {
 	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
 	f.SaveFiles("agent", tree{"a": "1", "b": absent})
 	f.collectHistory()
-	f.requireRefusal(exitConflict, "import .", "the interrupted import may have saved it")
+	refusal := f.requireRefusal(exitConflict, "import .", "the interrupted import may have saved it")
+	require.Regexp(t, "`cutlog import [^`]* --on-conflict source", refusal, "the store's side would omit the unsaved files")
 	f.requireTreeAfterImport("--on-conflict store", tree{"a": "1"})
 }
