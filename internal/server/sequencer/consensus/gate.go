@@ -213,6 +213,10 @@ func (g *gate) advanceRound() {
 	if g.query.Nonce == 0 && g.hasPassed && now-g.leaderContact < floorTimeout<<g.floorBackoff {
 		return
 	}
+	if g.query.Nonce == 0 && g.hasPassed {
+		// A restart would forget it too. Its source may have discarded a log from before a restore.
+		g.committed = raftstore.AppliedState{}
+	}
 	if g.query.Nonce == 0 || now >= g.attemptDeadline {
 		g.startAttempt()
 	}
