@@ -111,6 +111,8 @@ linters:
           deny: *roles
           allow:
             - github.com/civet-labs/cutlog/internal/server/gateway/
+            # A local proxy serves the gateway's routes.
+            - github.com/civet-labs/cutlog/internal/server/gateway$
         indexer:
           list-mode: lax
           files: ["**/server/indexer/**", "!$test"]

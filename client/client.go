@@ -22,7 +22,8 @@ const DefaultServer = transport.DefaultServer
 
 // Config says how to reach a cluster. Every field has a default.
 type Config struct {
-	// Servers are gateway URLs. The default is CUTLOG_SERVER (comma-separated), or DefaultServer.
+	// Servers are gateway URLs, or the sockets of local proxies as unix:PATH.
+	// The default is CUTLOG_SERVER (comma-separated), or DefaultServer.
 	Servers []string
 	// Token is a bearer token. The default is CUTLOG_TOKEN.
 	Token string

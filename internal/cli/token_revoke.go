@@ -82,6 +82,9 @@ func newTokenRevokeCommand() *cobra.Command {
 }
 
 func (r *revocation) commitAndDeliver(ctx context.Context, dialer *transport.Dialer) error {
+	if dialer.UsesLocalProxy() {
+		return newUsageError("a revocation must reach each node directly; pass a gateway's URL as --server")
+	}
 	sequencers := control.NewClient(dialer)
 	if err := sequencers.FetchView(ctx); err != nil { // the gateway's may be old, and an own token gets no later one
 		return err

@@ -192,3 +192,16 @@ class Connection(http.client.HTTPConnection):
                 self.sock = context.wrap_socket(self.sock, server_hostname=self.host, do_handshake_on_connect=False)
             self.sock.settimeout(self.timeout)
             self.sock.do_handshake()
+
+
+class UnixConnection(Connection):
+    """A connection to the socket of `cutlog proxy`."""
+
+    def __init__(self, socket_path: str) -> None:
+        super().__init__("localhost", None)
+        self._socket_path = socket_path
+
+    def connect(self) -> None:
+        self.sock = socket.socket(socket.AF_UNIX)
+        self.sock.settimeout(self.timeout)
+        self.sock.connect(self._socket_path)

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ type cliDriver struct {
 
 func (r *run) newCLIDriver(timeout time.Duration) cliDriver {
 	return cliDriver{
-		ctx: r.ctx, binary: testcluster.GetBinary(r.t), environment: append(os.Environ(), r.cluster.GetEnvironment()...), timeout: timeout,
+		ctx: r.ctx, binary: testcluster.GetBinary(r.t), environment: r.getClientEnvironment(), timeout: timeout,
 	}
 }
 

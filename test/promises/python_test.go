@@ -22,7 +22,7 @@ type pythonDriver struct {
 
 func (r *run) startPython(python string, timeout time.Duration) pythonDriver {
 	command := exec.CommandContext(r.t.Context(), python, "-B", filepath.Join("testdata", "driver.py"))
-	command.Env = append(os.Environ(), r.cluster.GetEnvironment()...)
+	command.Env = r.getClientEnvironment()
 	command.Env = append(command.Env, "PYTHONPATH="+filepath.Join(testcluster.GetModuleRoot(), "python"),
 		fmt.Sprint("DRIVER_TIMEOUT_SECONDS=", timeout.Seconds()))
 	command.Stderr = os.Stderr

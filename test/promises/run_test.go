@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -40,7 +41,9 @@ type run struct {
 	recorder *recorder
 	// gateways wait long enough for any response.
 	gateways []httpDriver
-	agents   []string
+	// proxyServers, if set, replace the gateways for the Go and Python clients and the command line.
+	proxyServers []string
+	agents       []string
 	// versionHints maps a path to a recent version, so that most changes apply.
 	versionHints   sync.Map
 	generatorCount uint64
@@ -90,10 +93,22 @@ func (r *run) recordHTTP(gateway httpDriver) recordedDriver { return r.recordDri
 // share a cache, which would respond with what the writers put there.
 func (r *run) dialGo(ctx context.Context, config client.Config, timeout time.Duration) goDriver {
 	config.Servers, config.Token, config.CAFile = r.cluster.Servers, r.cluster.Token, r.cluster.CAFile
+	if r.proxyServers != nil {
+		config.Servers, config.Token, config.CAFile = r.proxyServers, "", ""
+	}
 	connected, err := client.Dial(testcluster.NewContext(r.t), config)
 	require.NoError(r.t, err)
 	r.t.Cleanup(func() { connected.Close() })
 	return goDriver{ctx, connected, timeout}
+}
+
+// getClientEnvironment returns the environment of a child process that is a client.
+func (r *run) getClientEnvironment() []string {
+	environment := append(os.Environ(), r.cluster.GetEnvironment()...)
+	if r.proxyServers != nil {
+		environment = append(environment, "CUTLOG_SERVER="+strings.Join(r.proxyServers, ","), "CUTLOG_TOKEN=")
+	}
+	return environment
 }
 
 func (r *run) getVersionHint(path string) uint64 {

@@ -84,7 +84,7 @@ func (r *Reader) loadFiles(ctx context.Context, stored []protocol.StoredFile) ([
 		}
 		if len(stored[index].Parts) > 0 {
 			file.Content, _ = content.DecodeParts(&file.Entry, nil, stored[index].Parts) // queryFiles retries, and reports the error
-		} else if file.Size > 0 {
+		} else if file.Size > 0 && !r.confirmsCache {
 			file.Content = r.readCached(&file.Entry)
 		}
 		if NeedsDecoding(&file.Entry) && file.Content == nil {

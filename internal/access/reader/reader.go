@@ -40,6 +40,7 @@ type Reader struct {
 	// minPosition, if not nil, replaces the dialer's seen position in a read at Latest.
 	minPosition      *uint64
 	omitsLargeValues bool
+	confirmsCache    bool
 	skipUndecodable  func(change.Entry, error)
 }
 
@@ -116,6 +117,14 @@ func (r *Reader) WithUndecodableSkipped(skip func(change.Entry, error)) *Reader 
 func (r *Reader) WithCache(cache content.Cache) *Reader {
 	copied := *r
 	copied.cache = cache
+	return &copied
+}
+
+// WithConfirmedCache returns a copy of r that uses cached content only after an indexer has responded for that version,
+// so that a redaction applies even if this process's view is old.
+func (r *Reader) WithConfirmedCache() *Reader {
+	copied := *r
+	copied.confirmsCache = true
 	return &copied
 }
 

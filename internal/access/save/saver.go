@@ -32,6 +32,9 @@ type Config struct {
 	// Cache holds the bases of deltas. Without it, whole files are stored.
 	Cache content.Cache
 
+	// IsProxy is passed to coordinator.Config.
+	IsProxy bool
+
 	// The remaining fields are for a gateway.
 
 	// Gateway is the node that runs the saver.
@@ -85,7 +88,7 @@ func New(config Config) *Saver {
 		writerConfig.Sender = gatewaySender{s.endpoint, config.Responder}
 	}
 	s.machine = coordinator.New(coordinator.Config{
-		Config: writerConfig, Connectivity: config.Connectivity, MaxCachedAgents: config.MaxCachedAgents,
+		Config: writerConfig, IsProxy: config.IsProxy, Connectivity: config.Connectivity, MaxCachedAgents: config.MaxCachedAgents,
 	})
 	s.timer = time.AfterFunc(writer.Never, s.tick)
 	return s

@@ -46,6 +46,7 @@ type gateway struct {
 type gatewayPool struct {
 	gateways  []*gateway
 	tlsConfig *tls.Config // nil over plain HTTP
+	dial      transport.DialFunc
 	token     string
 	close     context.CancelFunc
 }
@@ -55,7 +56,7 @@ func newGatewayPool(config client.Config, probeTimeout time.Duration) (*gatewayP
 	if err != nil {
 		return nil, err
 	}
-	pool := &gatewayPool{}
+	pool := &gatewayPool{dial: transport.NewServerDialer(config.Servers, new(tcpstats.Dialer).DialContext)}
 	if urls[0].Scheme == "https" {
 		var roots *x509.CertPool
 		if config.CAFile != "" {
@@ -79,7 +80,7 @@ func newGatewayPool(config client.Config, probeTimeout time.Duration) (*gatewayP
 
 func (p *gatewayPool) newTransport() *http.Transport {
 	return &http.Transport{
-		DialContext: new(tcpstats.Dialer).DialContext, TLSClientConfig: p.tlsConfig, MaxIdleConnsPerHost: 1 << 16, DisableCompression: true,
+		DialContext: p.dial, TLSClientConfig: p.tlsConfig, MaxIdleConnsPerHost: 1 << 16, DisableCompression: true,
 	}
 }
 

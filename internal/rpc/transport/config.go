@@ -12,7 +12,7 @@ import (
 
 // ClientConfig says how a client reaches a cluster.
 type ClientConfig struct {
-	// Servers are gateway URLs.
+	// Servers are gateway URLs, or the sockets of local proxies as unix:PATH.
 	Servers []string
 	Token   string
 	// TokenFile holds the token, and excludes Token.
@@ -85,8 +85,11 @@ func (c ClientConfig) resolveToken() (string, error) {
 	return text, nil
 }
 
-// ParseServers validates gateway URLs.
+// ParseServers validates gateway URLs. The URL of a local proxy has a host that only the result of NewServerDialer reaches.
 func ParseServers(servers []string) ([]*url.URL, error) {
+	if sockets, _, err := parseSockets(servers); sockets != nil || err != nil {
+		return sockets, err
+	}
 	var gateways []*url.URL
 	for _, server := range servers {
 		gateway, err := url.Parse(strings.TrimSuffix(strings.TrimSpace(server), "/"))

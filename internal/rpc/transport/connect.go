@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -36,7 +37,9 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 		// A cluster without TLS takes no token, and one must not travel in clear text.
 		dialer := NewDialer(nil, 0, nil)
 		dialer.gateways = gateways
-		return dialer, nil
+		_, dialer.proxies, err = parseSockets(config.Servers)
+		dialer.http.DialContext = dialer.proxies.dialContext
+		return dialer, err
 	}
 	proxies, err := findForwardProxies(gateways)
 	if err != nil {
@@ -77,10 +80,18 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	// Clients that start together have the same list.
 	// If two gateways are late, all probably are, and a third handshake would only add to that.
 	first := rand.IntN(len(dialer.gateways))
+	var proxyPrincipal atomic.Value
 	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay, connectTimeout,
 		func(ctx context.Context, offset int) (*cluster.View, error) {
-			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config))
+			response, err := dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config)
+			if err == nil {
+				proxyPrincipal.Store(response.Header.Get(principalHeader))
+			}
+			return decodeView(response, err)
 		})
+	if err == nil && dialer.UsesLocalProxy() {
+		err = json.Unmarshal([]byte(proxyPrincipal.Load().(string)), &dialer.principal)
+	}
 	if err != nil {
 		dialer.Close()
 		cause := apierror.From(err)

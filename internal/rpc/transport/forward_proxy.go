@@ -14,7 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 )
 
-// forwardProxies maps the address of a gateway to the proxy that the environment names for it.
+// forwardProxies maps the address of a gateway to the proxy that the environment names for it, or to the socket of a local proxy.
 // A stream needs its socket, so http.Transport cannot do this for it. Nodes use no proxy.
 type forwardProxies map[string]*url.URL
 
@@ -42,6 +42,8 @@ func (p forwardProxies) dialContext(ctx context.Context, network, address string
 	proxy, found := p[address]
 	if !found {
 		return tcpDialer.DialContext(ctx, network, address)
+	} else if proxy.Scheme == socketNetwork {
+		return new(net.Dialer).DialContext(ctx, socketNetwork, proxy.Path)
 	}
 	connection, err := tcpDialer.DialContext(ctx, network, getURLAddress(proxy))
 	if err == nil {

@@ -83,6 +83,11 @@ func (c *call) sendSharedContent(entry change.Entry, entityTag string) error {
 
 // openContent returns the spool's copy of a file. That is verified before its first byte is sent, so it is loaded whole.
 func (c *call) openContent(entry change.Entry) (*spool.Reader, error) {
+	if c.refreshView != nil {
+		if err := c.refreshView(c.request.Context()); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.reader.CheckRedaction(&entry); err != nil {
 		return nil, err // an earlier response may still hold the content in the spool
 	}

@@ -30,10 +30,11 @@ type saveService struct {
 }
 
 func newSaveService(environment *node.Environment, s *service) *saveService {
-	saver := save.New(save.Config{
-		Dialer: environment.ClientDialer, Cache: s.reader.GetCache(),
-		Gateway: environment.Self.ID, Responder: environment.Sender, Connectivity: s.connectivity, HandlePanic: node.ExitOnPanic,
-	})
+	config := save.Config{Dialer: environment.ClientDialer, Cache: s.reader.GetCache(), HandlePanic: node.ExitOnPanic}
+	if config.IsProxy = s.connectivity == nil; !config.IsProxy {
+		config.Gateway, config.Responder, config.Connectivity = environment.Self.ID, environment.Sender, s.connectivity
+	}
+	saver := save.New(config)
 	return &saveService{s, saver, newSaveMetrics(environment.Metrics, saver)}
 }
 

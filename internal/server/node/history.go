@@ -78,9 +78,7 @@ func (p *process) checkHistory(request *http.Request) error {
 	case !isVerified && (isMismatch || needsData):
 		return p.newUnverifiedError()
 	case isMismatch:
-		return apierror.New(apierror.HistoryMismatch,
-			"the request is for history %.64q, but %s holds history %s; the cluster was re-created, so earlier positions and versions do not apply",
-			expected, p.Self.Name, actual)
+		return newHistoryMismatchError(expected, p.Self.Name, actual)
 	case actual == "" && expected != "" && !transport.IsNodeStream(request):
 		return p.newUnverifiedError() // the sender would take any response for one of its own history
 	case actual == "" && request.URL.Path == transport.StreamPath:
@@ -173,4 +171,10 @@ func (p *process) handleVerdict(verdict *protocol.HistoryVerdict) {
 		p.Logger.Error("refusing all clients", "cause", lostHistoryDetail)
 		p.listener.closeConnections()
 	}
+}
+
+func newHistoryMismatchError(expected, holder, actual string) error {
+	return apierror.New(apierror.HistoryMismatch,
+		"the request is for history %.64q, but %s holds history %s; the cluster was re-created, so earlier positions and versions do not apply",
+		expected, holder, actual)
 }

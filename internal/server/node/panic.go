@@ -25,13 +25,13 @@ func ExitOnPanic() {
 
 // logRoutePanic must be deferred. A panic in a route aborts only its request, and
 // net/http would log it at the debug level, among the failed TLS handshakes.
-func (p *process) logRoutePanic(request *http.Request) {
+func (e *Environment) logRoutePanic(request *http.Request) {
 	cause := recover()
 	if cause == nil {
 		return
 	}
 	if cause != http.ErrAbortHandler { //nolint:errorlint // net/http compares it in the same way
-		p.Logger.Error("a route panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+		e.Logger.Error("a route panicked", "path", request.URL.Path, "cause", cause, "stack", string(debug.Stack()))
 	}
 	panic(http.ErrAbortHandler)
 }

@@ -51,7 +51,8 @@ func WriteJSON(writer http.ResponseWriter, value any) error {
 	return nil
 }
 
-func ignoreError(handler http.Handler) HandlerFunc {
+// IgnoreError adapts a handler that writes its own errors.
+func IgnoreError(handler http.Handler) HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		handler.ServeHTTP(writer, request)
 		return nil
@@ -67,7 +68,7 @@ func (p *process) registerRoutes() {
 	p.Handle("GET "+transport.PeerViewPath, auth.Node, p.servePeerView)
 	transport.HandleCall(p.Calls, protocol.GetView, auth.Reader, p.getView)
 	transport.HandleCall(p.Calls, protocol.ProbeLeader, auth.Node, (&leaderProber{self: p.Self, dialer: p.Dialer}).probeLeader)
-	p.Handle("GET /metrics", auth.Reader, ignoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
+	p.Handle("GET /metrics", auth.Reader, IgnoreError(promhttp.HandlerFor(p.registry, promhttp.HandlerOpts{})))
 	p.Handle("GET "+transport.HealthPath, auth.Public, func(writer http.ResponseWriter, request *http.Request) error {
 		if request.Header[transport.TargetHeader] != nil && auth.GetPrincipal(request.Context()).Access == auth.Node {
 			writer.Header().Set(transport.BootHeader, p.Dialer.Boot)
@@ -86,9 +87,9 @@ func (p *process) registerRoutes() {
 		transport.HandleCall(p.Calls, protocol.CreateToken, auth.Admin, p.createToken)
 	}
 	if p.options.Debug {
-		p.Handle("GET /debug/pprof/", auth.Admin, ignoreError(http.HandlerFunc(pprof.Index)))
-		p.Handle("GET /debug/pprof/profile", auth.Admin, ignoreError(http.HandlerFunc(pprof.Profile)))
-		p.Handle("GET /debug/pprof/trace", auth.Admin, ignoreError(http.HandlerFunc(pprof.Trace)))
+		p.Handle("GET /debug/pprof/", auth.Admin, IgnoreError(http.HandlerFunc(pprof.Index)))
+		p.Handle("GET /debug/pprof/profile", auth.Admin, IgnoreError(http.HandlerFunc(pprof.Profile)))
+		p.Handle("GET /debug/pprof/trace", auth.Admin, IgnoreError(http.HandlerFunc(pprof.Trace)))
 		p.Handle("PUT /debug/flush-latency", auth.Admin, p.serveFlushLatency)
 	}
 }
@@ -221,10 +222,7 @@ func (p *process) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // routeRequest authenticates every request to the node's port, then routes it.
 func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	defer p.logRoutePanic(request)
-	writer.Header()["X-Content-Type-Options"] = noSniff
-	if requestID := request.Header[requestIDHeader]; requestID != nil {
-		writer.Header()[requestIDHeader] = requestID
-	}
+	setCommonHeaders(writer, request)
 	// A client takes a refusal of its version or token as permanent, so one that meant another cluster or history must not get it.
 	versionErr := transport.CheckRequestVersion(writer, request, p.Views.Get().ClusterVersion)
 	destinationErr := p.checkDestination(request)
@@ -252,14 +250,24 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 		defer context.AfterFunc(session.Revoked, func() { connection.Close() })()
 	}
 	request = request.WithContext(auth.WithPrincipal(request.Context(), session.Principal))
-	handler := p.fallback
-	if escapedPath := request.URL.EscapedPath(); escapedPath == "/" || path.Clean(escapedPath) == strings.TrimSuffix(escapedPath, "/") {
-		handler = p.mux
-	}
-	if p.Intercept != nil {
+	if handler := p.selectHandler(request); p.Intercept != nil {
 		p.Intercept(writer, request, handler)
 	} else {
 		handler.ServeHTTP(writer, request)
+	}
+}
+
+func (e *Environment) selectHandler(request *http.Request) http.Handler {
+	if escapedPath := request.URL.EscapedPath(); escapedPath == "/" || path.Clean(escapedPath) == strings.TrimSuffix(escapedPath, "/") {
+		return e.mux
+	}
+	return e.fallback
+}
+
+func setCommonHeaders(writer http.ResponseWriter, request *http.Request) {
+	writer.Header()["X-Content-Type-Options"] = noSniff
+	if requestID := request.Header[requestIDHeader]; requestID != nil {
+		writer.Header()[requestIDHeader] = requestID
 	}
 }
 

@@ -44,7 +44,7 @@ func (c *Call) openWriter(now time.Duration) {
 		w.Log = m.client.Open(now, c.Agent)
 	}
 	w.Log.Attachment, c.Writer = w, w
-	if c.Kind == takeover {
+	if c.Kind == takeover && !m.config.IsProxy {
 		c.startWait(takeoverProgress{writerProgress{c, w}}, nil)
 		c.setTimer(now + takeoverWait)
 	} else {

@@ -58,7 +58,7 @@ func newGatewayState(maxCachedAgents int) gatewayState {
 // trackWriter makes room for a gateway's new writer. An evicted one releases its log, and the agent's next save takes the log over again.
 // A writer with blocked saves stays, beyond maxCachedAgents: they would take the log over at once, evict another, and restart their wait.
 func (m *Machine) trackWriter(now time.Duration, w *Writer) {
-	if m.config.Gateway == 0 {
+	if m.config.Gateway == 0 && !m.config.IsProxy {
 		return
 	}
 	agent := w.Log.GetAgent()
@@ -76,7 +76,9 @@ func (m *Machine) trackWriter(now time.Duration, w *Writer) {
 // route finds or becomes the log's writer. Every attempt names the same sequence, so repeating one, on whichever gateway, is safe.
 func (c *Call) route(now time.Duration) {
 	m := c.machine
-	m.monitorPeers(now)
+	if !m.config.IsProxy {
+		m.monitorPeers(now)
+	}
 	w, isLocal := m.recentWriters.Get(c.Agent)
 	if isLocal && w.Log.IsWritable() && w.Log.GetEpoch() == c.Epoch && (c.Kind == Route || w.Log.GetGeneration() == c.generation) {
 		c.submit(now, w)
@@ -92,7 +94,7 @@ func (c *Call) route(now time.Duration) {
 		c.finish(apierror.New(apierror.Unavailable, "the gateway is stopping"))
 	case owner.Epoch != c.Epoch:
 		c.startOwnerLookup(now)
-	case owner.Gateway != 0 && owner.Gateway != m.config.Gateway && !m.getPeer(owner.Gateway).hasFailed(now):
+	case !m.config.IsProxy && owner.Gateway != 0 && owner.Gateway != m.config.Gateway && !m.getPeer(owner.Gateway).hasFailed(now):
 		c.forwardSave(now, owner)
 	default:
 		c.takeOver(now, owner)
