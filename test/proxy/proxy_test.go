@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/testutil/apitest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -78,13 +79,13 @@ func (c httpClient) waitForStatusCode(path string, expected int) (result respons
 	return result
 }
 
-func formatCreation(epoch int, path string) string {
-	return fmt.Sprintf(`{"epoch":%d,"files":[{"op":"put","path":%q,"base_version":0,"content":"text"}]}`, epoch, path)
+func formatCreation(path string) string {
+	return fmt.Sprintf(`{"epoch":1,"files":[{"op":"put","path":%q,"base_version":0,"content":"text"}]}`, path)
 }
 
 func (c httpClient) requireSave(sequence int) {
 	c.t.Helper()
-	c.requireResponse("PUT", fmt.Sprint("/v1/agents/a/changes/", sequence), formatCreation(1, fmt.Sprint("file-", sequence)),
+	c.requireResponse("PUT", fmt.Sprint("/v1/agents/a/changes/", sequence), formatCreation(fmt.Sprint("file-", sequence)),
 		http.StatusOK, fmt.Sprintf(`"position":%d`, sequence))
 }
 
@@ -109,12 +110,12 @@ func TestLogMovesBetweenProxiesAndGateways(t *testing.T) {
 	proxy.Pause()
 	gateway.requireSave(3)
 	proxy.Resume()
-	local.requireResponse("PUT", "/v1/agents/a/changes/3", formatCreation(1, "other"), http.StatusConflict, "sequence_reused")
+	local.requireResponse("PUT", "/v1/agents/a/changes/3", formatCreation("other"), http.StatusConflict, "sequence_reused")
 	local.requireSave(3)
 	local.requireSave(4)
 
 	gateway.requireResponse("POST", "/v1/agents/a/open", "", http.StatusOK, `"next_sequence":5`)
-	local.requireResponse("PUT", "/v1/agents/a/changes/5", formatCreation(1, "late"), http.StatusConflict, "fenced")
+	local.requireResponse("PUT", "/v1/agents/a/changes/5", formatCreation("late"), http.StatusConflict, "fenced")
 	local.requireResponse("GET", "/v1/search?pattern=tex&glob=*-4", "", http.StatusOK, `"path":"file-4"`)
 	local.requireResponse("GET", "/v1/head", "", http.StatusOK, `"position":4`)
 }
@@ -135,7 +136,9 @@ func TestClientsHaveTheRightsOfTheProxysToken(t *testing.T) {
 	require.Equal(t, testcluster.Result{Stdout: "text"}, invokeThrough(t, proxy, "", "cat", "a"))
 	require.Equal(t, testcluster.Result{Stdout: "a\n"}, invokeThrough(t, proxy, "", "ls"))
 
-	admin, tokenID := c.StartProxy(c.Token), strings.Split(token, ".")[1]
+	principal, err := auth.ParseToken(token)
+	require.NoError(t, err)
+	admin, tokenID := c.StartProxy(c.Token), principal.TokenID
 	newProxyClient(t, admin).requireResponse("POST", "/v1/tokens?role=reader", "", http.StatusOK, `"token"`)
 	require.Contains(t, invokeThrough(t, admin, "", "token", "revoke", tokenID).Stderr, "pass a gateway's URL")
 
@@ -143,7 +146,7 @@ func TestClientsHaveTheRightsOfTheProxysToken(t *testing.T) {
 	local.requireResponse("GET", "/v1/files/a?at=1", "", http.StatusUnauthorized, "revoked")
 	require.NoError(t, os.WriteFile(proxy.TokenFile, []byte(createToken()), 0o600))
 	require.Equal(t, "text", local.waitForStatusCode("/v1/files/a", http.StatusOK).body)
-	local.requireResponse("PUT", "/v1/agents/night-1/changes/2", formatCreation(1, "b"), http.StatusOK, `"position":2`)
+	local.requireResponse("PUT", "/v1/agents/night-1/changes/2", formatCreation("b"), http.StatusOK, `"position":2`)
 }
 
 func TestRedactionAppliesToTheCacheAtOnce(t *testing.T) {
@@ -179,9 +182,9 @@ func TestProxyFollowsARestoreAndRefusesTheEarlierHistory(t *testing.T) {
 	require.NotEqual(t, earlier.historyID, restored.historyID)
 	earlier.requireResponse("GET", "/v1/head", "", http.StatusConflict, "history_mismatch")
 	current.requireResponse("POST", "/v1/agents/b/open", "", http.StatusOK, `"epoch":1`)
-	current.requireResponse("PUT", "/v1/agents/b/changes/1", formatCreation(1, "b"), http.StatusConflict, "needs the header")
+	current.requireResponse("PUT", "/v1/agents/b/changes/1", formatCreation("b"), http.StatusConflict, "needs the header")
 	current.historyID = restored.historyID
-	current.requireResponse("PUT", "/v1/agents/b/changes/1", formatCreation(1, "b"), http.StatusOK, `"position":2`)
+	current.requireResponse("PUT", "/v1/agents/b/changes/1", formatCreation("b"), http.StatusOK, `"position":2`)
 }
 
 func TestSocketIsPrivateAndReplacesNoOtherFile(t *testing.T) {

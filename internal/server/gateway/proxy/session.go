@@ -44,7 +44,9 @@ func startSession(ctx context.Context, options Options) (*session, error) {
 	go func() { stopped <- runAPI(lifetime) }()
 	s.close = func() {
 		stop()
-		<-stopped // the clients of the saves that have failed repeat them
+		if err := <-stopped; err != nil {
+			options.Logger.Info("saves have failed, and their clients must repeat them", "error", err)
+		}
 		dialer.Close()
 	}
 	return s, nil
