@@ -40,6 +40,8 @@ const (
 	Superseded
 	// Abandoned: the caller discarded the log.
 	Abandoned
+	// Suspended: as Fenced, by the suspension of the agent. An open ends so too.
+	Suspended
 )
 
 // Event is something that happened to a log or to one of its records.

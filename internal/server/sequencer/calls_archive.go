@@ -30,7 +30,13 @@ func (s *service) registerArchiveCalls() {
 func handleArchiveCall[Request, Response any](
 	s *service, call protocol.Call[Request, Response], submit func(*Request, func(*Response, error)),
 ) {
-	transport.HandleCall(s.environment.Calls, call, auth.Admin, func(ctx context.Context, request *Request) (*Response, error) {
+	transport.HandleCall(s.environment.Calls, call, auth.Admin, newResponseHandler(s, submit))
+}
+
+func newResponseHandler[Request, Response any](
+	s *service, submit func(*Request, func(*Response, error)),
+) func(context.Context, *Request) (*Response, error) {
+	return func(ctx context.Context, request *Request) (*Response, error) {
 		var response *Response
 		err := s.waitForCompletion(ctx, func(done func(error)) {
 			submit(request, func(result *Response, err error) {
@@ -42,7 +48,7 @@ func handleArchiveCall[Request, Response any](
 			return nil, err
 		}
 		return response, nil
-	})
+	}
 }
 
 func (s *service) serveRetention(ctx context.Context, _ *protocol.Empty) (*cluster.Retention, error) {

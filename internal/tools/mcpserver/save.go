@@ -74,10 +74,13 @@ func (t *tools) reportUnknownOutcome(agent *client.Agent, sequence uint64, cause
 		t.agentName, agent.Epoch(), sequence, cause)
 }
 
-// reportRefusal takes any final error of a save. It lets the next save open the agent again if another writer has fenced it.
+// reportRefusal takes any final error of a save. It lets the next save open the agent again if another writer or a suspension has fenced it.
 func (t *tools) reportRefusal(agent *client.Agent, refusal error) error {
 	if errors.Is(refusal, client.ErrSequenceExpired) {
 		return fmt.Errorf("the change's receipt has expired; do not save it again, but read its files to see whether it applied: %w", refusal)
+	}
+	if errors.Is(refusal, client.ErrAgentSuspended) {
+		t.agent.CompareAndSwap(agent, nil)
 	}
 	if !errors.Is(refusal, client.ErrFenced) {
 		return fmt.Errorf("nothing was saved: %w", refusal)

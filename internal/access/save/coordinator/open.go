@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/writer"
+	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -71,6 +72,8 @@ func (w *Writer) handleEnded(now time.Duration) {
 	case c == nil || c.isFinished:
 	case w.machine.stopCause != nil:
 		c.finish(w.machine.stopCause)
+	case w.Log.GetEndReason() == writer.Suspended:
+		c.finish(w.newEndError())
 	case c.Kind == Open:
 		// A concurrent open has fenced this one. A random delay lets that one finish, so that the two cannot livelock.
 		maxDelay := backoff.ComputeDelay(now-w.firstAttemptAt, writer.MinRetryInterval, writer.MaxRetryInterval, nil)
@@ -97,6 +100,8 @@ func (w *Writer) handleUnresolved(c *Call) {
 // newEndError returns the error of a new change after the log stopped accepting them.
 func (w *Writer) newEndError() error {
 	switch agent, epoch := w.Log.GetAgent(), w.Log.GetEpoch(); {
+	case w.Log.GetEndReason() == writer.Suspended:
+		return agents.NewSuspendedError(agent)
 	case w.Log.GetEndReason() == writer.Fenced:
 		return apierror.New(apierror.Fenced, "agent %s: epoch %d is fenced by a later open", agent, epoch)
 	case w.Log.GetEndReason() == writer.Superseded:

@@ -9,11 +9,12 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// DefaultGenerationLength exceeds the number of agents that save at one time. Two generations take about 14 MiB.
+// DefaultGenerationLength exceeds the number of agents that save at one time. Two generations take about 22 MiB.
 const DefaultGenerationLength = 1 << 16
 
 // Log is the state of one agent's log after its last published change. The zero value has no change.
@@ -22,14 +23,30 @@ type Log struct {
 	Sequence uint64
 	Position uint64
 	Applied  bool
+	Activity agents.Activity
 }
+
+// The flags of an encoded Log. Releases before cluster version 5 stored only the first.
+const appliedFlag, activityFlag uint8 = 1, 2
 
 // Code implements codec.Value.
 func (l *Log) Code(c *codec.Coder) {
 	c.String(&l.Agent)
 	codec.Uint(c, &l.Sequence)
 	codec.Uint(c, &l.Position)
-	c.Bool(&l.Applied)
+	var flags uint8
+	if l.Applied {
+		flags |= appliedFlag
+	}
+	if l.Activity != (agents.Activity{}) {
+		flags |= activityFlag
+	}
+	if codec.Uint(c, &flags); c.IsDecoding() {
+		l.Applied, l.Activity = flags&appliedFlag != 0, agents.Activity{}
+	}
+	if flags&activityFlag != 0 {
+		l.Activity.Code(c)
+	}
 }
 
 // Table is safe for concurrent use. The zero value is empty.
@@ -46,6 +63,8 @@ type Table struct {
 	current, previous map[protocol.LogID]Log
 	pages             *Pages
 	err               error
+	// maxID is the highest that was put.
+	maxID protocol.LogID
 }
 
 // Find reports false if only the disk has the log.
@@ -84,7 +103,7 @@ func (t *Table) put(id protocol.LogID, log Log) {
 	if t.current == nil {
 		t.current = map[protocol.LogID]Log{}
 	}
-	t.current[id] = log
+	t.current[id], t.maxID = log, max(t.maxID, id)
 }
 
 // Load brings logs into memory, and reads each page once. It skips those that a concurrent eviction may have changed.

@@ -24,6 +24,8 @@ type Parsed struct {
 	// RequestDigest is zero if the change is invalid.
 	RequestDigest change.Hash
 
+	// putBytes is the sum of the sizes of the puts.
+	putBytes uint64
 	// operations is in the order of Header.Operations, unless the change is large.
 	operations []parsedOperation
 	// modes is Result.Modes, with a kept mode guessed as ModeFile.
@@ -84,7 +86,7 @@ type directory struct {
 // Parse replaces p with the change in data. It accepts any bytes.
 func (p *Parsed) Parse(data []byte, sequence uint64) {
 	p.operations, p.modes, p.directories, p.hasDirectories = p.operations[:0], p.modes[:0], p.directories[:0], false
-	p.deepOperations = nil
+	p.deepOperations, p.putBytes = nil, 0
 	if change.ParseHeader(data, sequence, &p.Header) != nil {
 		p.Header, p.RequestDigest = change.Header{}, change.Hash{}
 		return
@@ -104,6 +106,7 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 		if operation.Kind == change.Put {
 			mode = cmp.Or(operation.Mode, change.ModeFile)
 			parsed.term = change.HashEntry(operation.Path, mode, operation.SHA256)
+			p.putBytes += operation.Size
 		}
 		p.operations, p.modes = append(p.operations, parsed), append(p.modes, mode)
 	}

@@ -103,7 +103,9 @@ func (r *Resolver) Resolve(log protocol.LogID, agent string, sequence uint64, pa
 		result.Status = r.resolveOperations(log, sequence, parsed)
 	}
 	result.Agent, state.Applied = cmp.Or(state.Agent, agent), result.Status == change.StatusApplied
-	r.Logs.Put(log, logtable.Log{Agent: result.Agent, Sequence: sequence, Position: result.Position, Applied: state.Applied})
+	state.Agent, state.Sequence, state.Position = result.Agent, sequence, result.Position
+	state.Activity.AddChange(result.Status, parsed.Header.UnixMilliseconds, parsed.putBytes)
+	r.Logs.Put(log, state)
 	result.HistoryHash = change.ExtendHistoryHash(result.HistoryHash, result.Agent, sequence, result.Status, parsed.RequestDigest)
 	return result
 }

@@ -46,7 +46,7 @@ func (a *Archiver) startAttempt() {
 		planned: a.State.Begun.Checkpoint, startedAt: a.Now, heads: map[cluster.NodeID]change.Head{}, isCollected: true,
 		archived: state.Archived{
 			Counters: a.State.Counters, Tags: a.State.ListTags(), RevokedTokens: view.RevokedTokens, Retention: view.Retention,
-			Ages: a.State.Ages, EvictionCounters: a.State.EvictionCounters,
+			Ages: a.State.Ages, EvictionCounters: a.State.EvictionCounters, Suspensions: a.State.Suspensions,
 		},
 	}
 	started.planned.StartUnixMilliseconds, started.planned.RetentionGeneration = a.GetUnixMilliseconds(), view.Retention.Generation

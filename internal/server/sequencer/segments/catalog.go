@@ -24,7 +24,7 @@ func (c *Catalog) HandleQueryLog(from protocol.Address, query *protocol.QueryLog
 		}
 		c.logs.findLog(c.Environment, query.Agent, func(found foundLog) {
 			description := state.DescribeLog(found.Log)
-			description.Nonce = query.Nonce
+			description.Nonce, description.IsSuspended = query.Nonce, c.State.Suspensions.IsSuspended(query.Agent)
 			c.Sender.Send(from, description)
 		})
 	})

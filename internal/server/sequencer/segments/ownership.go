@@ -21,6 +21,8 @@ type Ownership struct {
 	logs      logFinder
 	// proposedRequests maps the requests that are proposed but not applied to their writers.
 	proposedRequests map[requestKey]*protocol.Address
+	// refusalCount opens of suspended agents wait for a read index.
+	refusalCount int
 }
 
 // writerRequest is a message that HandleRequest takes again later.
@@ -122,11 +124,16 @@ func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.Ac
 	if !o.checkRequest(from, request) || o.mergeRetry(from, request) {
 		return
 	}
+	isSuspended := o.State.Suspensions.IsSuspended(request.Agent)
+	if isSuspended && !found.NeedsFence(request) {
+		o.refuseSuspendedAgent(from, request)
+		return
+	}
 	if found.Log == nil && o.State.CountLogs() >= uint64(o.Limits.LogCount) {
 		o.sendLogState(from, request, fmt.Sprintf("the history has reached its limit of %d agent names; use an earlier name", o.Limits.LogCount))
 		return
 	}
-	if log := found.Log; log != nil && log.Generation > request.Generation && log.Epoch >= request.Epoch {
+	if log := found.Log; !isSuspended && log != nil && log.Generation > request.Generation && log.Epoch >= request.Epoch {
 		o.sendLogState(from, request, "")
 		return
 	}
@@ -235,6 +242,7 @@ func (o *Ownership) handleProbeRoll(from protocol.Address, probe *protocol.Probe
 func (o *Ownership) sendLogState(to protocol.Address, request *state.Command, waiting string) {
 	o.findLog(request.Agent, func(found foundLog) {
 		respond := &protocol.LogState{Writer: request.Writer, Waiting: waiting, IsOutOfSpace: waiting != "" && o.Placer.isOutOfSpace()}
+		respond.IsSuspended = o.State.Suspensions.IsSuspended(request.Agent)
 		if log := found.Log; log != nil {
 			respond.Log, respond.Epoch, respond.Generation = log.ID, log.Epoch, log.Generation
 			respond.Owned = log.Owner == request.Writer

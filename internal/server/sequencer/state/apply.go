@@ -31,6 +31,9 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		if err := s.loadLog(store, applied.Agent, applied.Lookup); err != nil {
 			return result, err
 		}
+		if s.refuseIfSuspended(store, applied) {
+			return result, nil
+		}
 	}
 	switch applied.Kind {
 	case CommandCut:
@@ -53,7 +56,7 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		s.setLoss(store, applied.Loss)
 	case CommandRestore:
 		err = s.applyRestore(store, applied)
-	case CommandSetView, CommandPutTag, CommandDeleteTag:
+	case CommandSetView, CommandPutTag, CommandDeleteTag, CommandAddRule:
 		result.Refusal = s.applyRequest(store, applied)
 	case CommandBeginAttempt:
 		s.beginAttempt(store)

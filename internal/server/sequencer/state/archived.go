@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 
+	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
@@ -20,6 +21,7 @@ type Archived struct {
 	RevokedTokens []string
 	Retention     cluster.Retention
 	Ages          AgeClock
+	Suspensions   agents.Rules
 }
 
 // Code implements codec.Value.
@@ -31,6 +33,7 @@ func (a *Archived) Code(c *codec.Coder) {
 	codec.Slice(c, &a.RevokedTokens, (*codec.Coder).String)
 	a.Retention.Code(c)
 	a.Ages.Code(c)
+	a.Suspensions.Code(c)
 }
 
 // ReadLogs sets a.logs as of a.LastCut, from a store that continues to change, so that no cut waits for a copy of all logs.
@@ -69,6 +72,7 @@ func (a *Archived) MakeRows(view *cluster.View, restored checkpoint.Checkpoint) 
 	a.StoredCut = a.LastCut
 	addRow([]byte{prefixCounters}, &a.Counters)
 	addRow([]byte{prefixAges}, &a.Ages)
+	addRow([]byte{prefixSuspensions}, &a.Suspensions)
 	addRow([]byte{prefixCheckpoint}, &CheckpointState{
 		LastAttempt: restored.Number, Committed: Coverage{Marker: checkpoint.NewRestoredMarker(restored), LastSegment: a.LastSegment},
 		TrimmedCut: a.LastCut, TrimmedPosition: a.LastPosition, TrimmedCheckpoint: restored.Number,

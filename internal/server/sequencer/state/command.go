@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -68,6 +69,7 @@ type Command struct {
 	View      *cluster.View
 	TagName   string
 	Position  uint64
+	Rule      agents.Rule
 
 	TermID uint64
 	Loss   string
@@ -150,6 +152,9 @@ func (m *Command) codeFields(c *codec.Coder) {
 		codec.Uint(c, &m.RequestID)
 		c.String(&m.TagName)
 		codec.Uint(c, &m.Position)
+	case CommandAddRule:
+		codec.Uint(c, &m.RequestID)
+		m.Rule.Code(c)
 	case CommandBeginTerm:
 		c.Fixed64(&m.TermID)
 	case CommandRecordLoss:

@@ -57,7 +57,7 @@ func (r *requestResults) insert(result requestResult) {
 	r.lastOrdinal = max(r.lastOrdinal, result.ordinal)
 }
 
-// applyRequest executes a tag or view command once, and returns its result.
+// applyRequest executes an operator's command once, and returns its result.
 func (s *State) applyRequest(store raftstore.Transaction, request *Command) error {
 	if result, found := s.results.byID[request.RequestID]; found {
 		return s.convertResult(result)
@@ -68,6 +68,8 @@ func (s *State) applyRequest(store raftstore.Transaction, request *Command) erro
 		refusal = s.putTag(store, request.TagName, request.Position)
 	case CommandDeleteTag:
 		refusal = s.deleteTag(store, request.TagName)
+	case CommandAddRule:
+		refusal = s.addRule(store, request.Rule)
 	case CommandSetView:
 		if request.View.Version != s.View.Version+1 {
 			return ErrViewChanged

@@ -5,6 +5,7 @@ package state
 import (
 	"container/list"
 
+	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
@@ -24,6 +25,8 @@ type State struct {
 	Logs map[string]*Log
 	Tags map[string]uint64
 	Ages AgeClock
+	// Suspensions says which agents may not be opened.
+	Suspensions agents.Rules
 
 	Terms TermTable
 	// Loss, unless empty, describes commits that the state lacks. Nothing is served until a restore clears it.

@@ -33,6 +33,7 @@ const (
 	prefixResult        = 'r' // ring index: requestResult
 	prefixSegment       = 's' // shard, segment ID: protocol.SegmentState
 	prefixTag           = 't' // name: position
+	prefixSuspensions   = 'u' // agents.Rules
 	prefixView          = 'v' // cluster.View
 	prefixLoss          = 'x' // state.loss, as its bytes
 )
@@ -149,9 +150,10 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 	_, checkpointErr := readRow(store, []byte{prefixCheckpoint}, &s.CheckpointState)
 	_, agesErr := readRow(store, []byte{prefixAges}, &s.Ages)
 	_, evictionsErr := readRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
+	_, suspensionsErr := readRow(store, []byte{prefixSuspensions}, &s.Suspensions)
 	loss, _, lossErr := store.Get([]byte{prefixLoss})
 	s.Loss = string(loss)
-	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr,
+	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr, suspensionsErr,
 		scanPrefix(store, prefixTerm, func(termID []byte, count *integerRow) {
 			s.Terms.setTermEnd(protocol.CommitPoint{TermID: binary.BigEndian.Uint64(termID), CommandCount: uint64(*count)})
 		}),
