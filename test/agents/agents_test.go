@@ -23,13 +23,13 @@ import (
 )
 
 func newCreation(path, content string) client.Change {
-	return client.Change{Files: []client.FileOperation{client.Put(path, 0, []byte(content))}}
+	return client.Change{Files: []client.Operation{client.Put(path, []byte(content), client.BaseVersion(0))}}
 }
 
 func sendRequest(t testing.TB, c *testcluster.Cluster, method, path, body string) (statusCode int, response string) {
-	request, err := http.NewRequestWithContext(t.Context(), method, c.GetConfig().Servers[0]+path, strings.NewReader(body))
+	request, err := http.NewRequestWithContext(t.Context(), method, c.Servers[0]+path, strings.NewReader(body))
 	require.NoError(t, err)
-	received, err := testcluster.NewValidatingClient(t).Do(request)
+	received, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer received.Body.Close()
 	data, err := io.ReadAll(received.Body)
@@ -153,7 +153,7 @@ func TestFreezeOutlastsARestartAndARestore(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	putFile := func(c *testcluster.Cluster, agent, path string) testcluster.Result {
-		return c.Invoke(testcluster.Invocation{Arguments: []string{"put", path, "--agent", agent, "--base-version", "0"}, Input: "text\n"})
+		return c.Invoke(testcluster.Invocation{Arguments: []string{"put", path, "--agent", agent, "--base-version", "0"}, Stdin: "text\n"})
 	}
 	startTime := time.Now().Truncate(time.Second)
 	require.Zero(t, putFile(c, "calm", "a").ExitCode)

@@ -50,6 +50,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.ReadOutcomesCall, auth.Node), newCallRule(protocol.SearchFilesCall, auth.Reader),
 		newCallRule(protocol.FollowHistoryCall, auth.Reader), newCallRule(protocol.FollowBlocksCall, auth.Node),
 		newCallRule(protocol.ReadBlocksCall, auth.Node), newCallRule(protocol.ReadResolverStateCall, auth.Node),
+		newCallRule(protocol.ListAgents, auth.Reader), newCallRule(protocol.ReadAgentPage, auth.Node),
 		newCallRule(protocol.ReadResolverStatisticsCall, auth.Node),
 	},
 	cluster.Sequencer: {
@@ -62,6 +63,8 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.FinishRestore, auth.Admin), newCallRule(protocol.AcceptDataLoss, auth.Admin),
 		newCallRule(protocol.OverrideGate, auth.Admin), newCallRule(protocol.GetCommittedView, auth.Node),
 		newCallRule(protocol.StartCollection, auth.Admin), newCallRule(protocol.StartRedaction, auth.Admin),
+		newCallRule(protocol.SuspendAgents, auth.Admin), newCallRule(protocol.ResumeAgents, auth.Admin),
+		newCallRule(protocol.GetSuspensions, auth.Reader),
 		newCallRule(protocol.SetMaxAge, auth.Admin),
 		newCallRule(protocol.ReportFailure, auth.Node), newCallRule(protocol.UpdateUndecodableFilesCall, auth.Node),
 	},

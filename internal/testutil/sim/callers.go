@@ -204,7 +204,7 @@ func (c *caller) saveChange(kind coordinator.Kind, sequence uint64) {
 			c.epoch = 0
 		case code == apierror.SequenceGap:
 			c.nextSequence = r.err.NextSequence
-		case code == apierror.Fenced, code == apierror.Overloaded:
+		case code == apierror.Fenced, code == apierror.Overloaded, code == apierror.AgentSuspended:
 			c.nextSequence = min(c.nextSequence, sequence)
 		default:
 			c.nextSequence = max(c.nextSequence, sequence+1)

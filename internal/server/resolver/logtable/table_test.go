@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -43,7 +44,7 @@ func TestTableAgreesWithAMapInBoundedMemoryAndDisk(t *testing.T) {
 		id := random.Uint32N(1+uint32(position)/10) * 3
 		require.Equal(t, model[id], table.Get(id))
 		if random.IntN(2) == 0 {
-			model[id] = Log{fmt.Sprint("agent-", id), model[id].Sequence + 1, position + 1, random.IntN(2) == 0}
+			model[id] = Log{fmt.Sprint("agent-", id), model[id].Sequence + 1, position + 1, random.IntN(2) == 0, agents.Activity{ByteCount: 1}}
 			table.Put(id, model[id])
 		}
 		if position%1000 == 999 {
@@ -97,7 +98,7 @@ func BenchmarkGet(b *testing.B) {
 	const logCount = 1 << 20
 	table, path := new(Table), b.TempDir()+"/logs"
 	for id := range protocol.LogID(logCount) {
-		table.Put(id, Log{fmt.Sprintf("agent-%016x", id), 30, 30 * uint64(id), true})
+		table.Put(id, Log{fmt.Sprintf("agent-%016x", id), 30, 30 * uint64(id), true, agents.Activity{}})
 	}
 	for range 2 {
 		require.NoError(b, table.Evict(0, func() (File, error) { return vfs.Default.Create(path, vfs.WriteCategoryUnspecified) }))

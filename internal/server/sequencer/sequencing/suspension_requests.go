@@ -30,11 +30,16 @@ func (m *Machine) addRule(request *protocol.ControlRequest, rule agents.Rule, do
 
 // GetSuspensions serves protocol.GetSuspensions.
 func (m *Machine) GetSuspensions(request *protocol.ControlRequest, done func(*protocol.Suspensions, error)) {
+	pattern := agents.Pattern(request.Name)
+	if err := pattern.Validate(); err != nil && pattern != "" {
+		done(nil, err)
+		return
+	}
 	m.ReadIndex(func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		done(m.env.State.DescribeSuspensions(agents.Pattern(request.Name)), nil)
+		done(m.env.State.DescribeSuspensions(pattern), nil)
 	})
 }
