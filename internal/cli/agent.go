@@ -16,7 +16,8 @@ import (
 
 func init() {
 	registerCommand(groupRun, func() *cobra.Command {
-		return newParentCommand("agent", "List, suspend and resume agents", newAgentListCommand(), newAgentSuspendCommand(), newAgentResumeCommand())
+		return newParentCommand("agent", "List, suspend and resume agents",
+			newAgentListCommand(), newAgentSuspendCommand(), newAgentResumeCommand())
 	})
 }
 
@@ -71,7 +72,8 @@ func newAgentListCommand() *cobra.Command {
 
 func newAgentSuspendCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "suspend PATTERN", Short: "Stop agents, and print their last sequences", Args: cobra.MatchAll(validateAgentPattern, cobra.ExactArgs(1)),
+		Use: "suspend PATTERN", Short: "Stop agents, and print their last sequences",
+		Args: cobra.MatchAll(validateAgentPattern, cobra.ExactArgs(1)),
 		Long: "Fences the agents that match, and refuses their opens and those of new agents that match. No acknowledged change is lost.\n" +
 			"It returns once their last changes are published. Reads, tags and exports continue. It needs an admin token.",
 		Example: "  cutlog agent suspend night-17\n  cutlog agent suspend '*' && cutlog agent resume revert",
@@ -95,7 +97,8 @@ func newAgentSuspendCommand() *cobra.Command {
 
 func newAgentResumeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "resume PATTERN", Short: "Let suspended agents open themselves again", Args: cobra.MatchAll(validateAgentPattern, cobra.ExactArgs(1)),
+		Use: "resume PATTERN", Short: "Let suspended agents open themselves again",
+		Args:    cobra.MatchAll(validateAgentPattern, cobra.ExactArgs(1)),
 		Long:    "The agents that match are resumed, even if a broader pattern stays suspended. It needs an admin token.",
 		Example: "  cutlog agent resume '*'",
 	}

@@ -27,7 +27,7 @@ type Suspensions struct {
 // Code implements codec.Value.
 func (s *Suspensions) Code(c *codec.Coder) {
 	s.Rules.Code(c)
-	codec.Uint(c, &s.Position)
+	c.Position(&s.Position)
 	c.String(&s.UnfinishedAgent)
 }
 
@@ -56,7 +56,7 @@ type AgentActivity struct {
 func (a *AgentActivity) Code(c *codec.Coder) {
 	c.String(&a.Agent)
 	codec.Uint(c, &a.Sequence)
-	codec.Uint(c, &a.Position)
+	c.Position(&a.Position)
 	a.Activity.Code(c)
 }
 

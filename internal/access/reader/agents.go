@@ -24,18 +24,18 @@ func (r *Reader) ReadAgentPage(ctx context.Context, pattern agents.Pattern, curs
 	if err != nil {
 		return none, err
 	}
-	list := agents.List{Position: state.Position, Rules: append(agents.Rules{}, state.Rules...), Agents: make([]agents.Summary, len(found.Agents))}
-	now, maxPosition := time.Now(), state.Position
+	list := agents.List{Position: state.Position, Rules: append(agents.Rules{}, state.Rules...)}
+	list.Agents = make([]agents.Summary, len(found.Agents))
+	now := time.Now()
 	for index, agent := range found.Agents {
 		list.Agents[index] = agents.Summary{
 			Name: agent.Agent, IsSuspended: state.Rules.IsSuspended(agent.Agent), SavesPerSecond: agent.ComputeRate(now),
 			ByteCount: agent.ByteCount, ConflictCount: agent.ConflictCount, LastSequence: agent.Sequence, LastPosition: agent.Position,
 		}
-		if maxPosition = max(maxPosition, agent.Position); agent.LastUnixMilliseconds != 0 {
+		if agent.LastUnixMilliseconds != 0 {
 			list.Agents[index].LastTime = (&change.Header{UnixMilliseconds: agent.LastUnixMilliseconds}).GetTime()
 		}
 	}
-	r.dialer.ObservePosition(maxPosition)
 	return agents.Page{List: list, NextCursor: found.Next}, nil
 }
 

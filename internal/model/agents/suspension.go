@@ -92,7 +92,8 @@ func (r Rules) IsSuspended(agent string) bool {
 // Add returns r followed by added, without the rules that it overrides entirely. It omits a resume that overlaps no suspension.
 func (r Rules) Add(added Rule) Rules {
 	kept := slices.DeleteFunc(slices.Clone(r), func(rule Rule) bool { return added.Pattern.covers(rule.Pattern) })
-	if added.IsSuspended || slices.ContainsFunc(kept, func(rule Rule) bool { return rule.IsSuspended && rule.Pattern.mayOverlap(added.Pattern) }) {
+	isOverridden := func(rule Rule) bool { return rule.IsSuspended && rule.Pattern.mayOverlap(added.Pattern) }
+	if added.IsSuspended || slices.ContainsFunc(kept, isOverridden) {
 		kept = append(kept, added)
 	}
 	for len(kept) > 0 && !kept[0].IsSuspended {

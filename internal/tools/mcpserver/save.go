@@ -74,7 +74,7 @@ func (t *tools) reportUnknownOutcome(agent *client.Agent, sequence uint64, cause
 		t.agentName, agent.Epoch(), sequence, cause)
 }
 
-// reportRefusal takes any final error of a save. It lets the next save open the agent again if another writer or a suspension has fenced it.
+// reportRefusal takes any final error of a save. It lets the next save open the agent again if it was fenced or suspended.
 func (t *tools) reportRefusal(agent *client.Agent, refusal error) error {
 	if errors.Is(refusal, client.ErrSequenceExpired) {
 		return fmt.Errorf("the change's receipt has expired; do not save it again, but read its files to see whether it applied: %w", refusal)

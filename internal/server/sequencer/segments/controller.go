@@ -41,6 +41,7 @@ func (c *Controller) Tick(blockingDisks []cluster.NodeID) {
 	c.Recoverer.tickRecoveries()
 	c.Placer.weighShards()
 	c.evictor.proposeEviction()
+	c.Ownership.sendRefusals()
 	c.Sweeper.sweepSegments(blockingDisks)
 }
 

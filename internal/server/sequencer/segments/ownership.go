@@ -21,8 +21,9 @@ type Ownership struct {
 	logs      logFinder
 	// proposedRequests maps the requests that are proposed but not applied to their writers.
 	proposedRequests map[requestKey]*protocol.Address
-	// refusalCount opens of suspended agents wait for a read index.
-	refusalCount int
+	// refusals wait for a tick, and for the read index of the previous batch.
+	refusals             []refusal
+	isConfirmingRefusals bool
 }
 
 // writerRequest is a message that HandleRequest takes again later.
@@ -126,7 +127,7 @@ func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.Ac
 	}
 	isSuspended := o.State.Suspensions.IsSuspended(request.Agent)
 	if isSuspended && !found.NeedsFence(request) {
-		o.refuseSuspendedAgent(from, request)
+		o.queueRefusal(from, request)
 		return
 	}
 	if found.Log == nil && o.State.CountLogs() >= uint64(o.Limits.LogCount) {
