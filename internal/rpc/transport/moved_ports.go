@@ -55,7 +55,13 @@ func (d *Dialer) GetConnectedAddress(address string) string {
 
 // NewNodeDialer returns the dialer of node self, which shares the ports that it learns with d.
 func (d *Dialer) NewNodeDialer(self cluster.NodeID) *Dialer {
-	dialer := NewDialer(d.Views, self, d.tlsConfig)
+	tlsConfig := d.tlsConfig
+	// An election must not wait for the handshakes of the nodes that wait for its result.
+	if node, _ := d.Views.Get().FindNode(self); node.Role == cluster.Sequencer && tlsConfig != nil {
+		tlsConfig = tlsConfig.Clone()
+		tlsConfig.NextProtos = []string{"http/1.1", OperatorProtocol}
+	}
+	dialer := NewDialer(d.Views, self, tlsConfig)
 	dialer.movedPorts = d.movedPorts
 	return dialer
 }

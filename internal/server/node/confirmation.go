@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -50,7 +49,8 @@ func newConfirmation() (c confirmation) {
 
 // synchronizeView confirms the view, and then polls for it whenever the sequencers' responses to heartbeats stop.
 func (p *process) synchronizeView(ctx context.Context) {
-	for timeout := leaderViewTimeout; ctx.Err() == nil && !p.confirmView(ctx, timeout); timeout = min(2*timeout, viewPollInterval) {
+	stride := time.Duration(p.Views.Get().ComputeControlStride())
+	for timeout := leaderViewTimeout; ctx.Err() == nil && !p.confirmView(ctx, stride*timeout); timeout = min(2*timeout, viewPollInterval) {
 	}
 	p.sendHeartbeat()
 	p.RunAtControlStride(ctx, viewPollInterval, func() {
@@ -97,8 +97,11 @@ func (p *process) describeUnconfirmedView() string {
 		voter, _ := view.FindNode(id)
 		names = append(names, voter.Name)
 	}
-	return fmt.Sprintf("it has not confirmed its view of the cluster since it started: it waits for a majority of %s",
-		strings.Join(names, ", "))
+	text := "it has not confirmed its view of the cluster since it started: it waits for a majority of " + strings.Join(names, ", ")
+	if view.Version == 0 {
+		text += ", or, if the cluster is new, for `cutlog cluster bootstrap`"
+	}
+	return text
 }
 
 // authenticateRequest accepts a token only once the view, and so the list of revoked tokens, is known to be current.
