@@ -37,6 +37,8 @@ type Config struct {
 	// HistoryID, from an earlier GetHistoryID, makes Dial fail with ErrHistoryMismatch on any other history.
 	// Set it when positions or versions outlive the client that read them. The default is CUTLOG_HISTORY.
 	HistoryID string
+	// Zone is where the client runs. It reads from the indexers there, unless they are slow. The default is CUTLOG_ZONE.
+	Zone string
 	// PublishTimeout is how long a read waits for a position that is not
 	// published yet. The default is 10 seconds.
 	PublishTimeout time.Duration
@@ -72,7 +74,7 @@ type Client struct {
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	dialer, err := transport.Connect(ctx, transport.ClientConfig{
 		Servers: config.Servers, Token: config.Token, TokenFile: config.TokenFile, CAFile: config.CAFile,
-		Tunnel: config.Tunnel, HistoryID: config.HistoryID,
+		Tunnel: config.Tunnel, HistoryID: config.HistoryID, Zone: config.Zone,
 	})
 	if err != nil {
 		return nil, err

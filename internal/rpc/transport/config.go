@@ -23,13 +23,15 @@ type ClientConfig struct {
 	Tunnel bool
 	// HistoryID, if set, is the only history that Connect accepts.
 	HistoryID string
+	// Zone is the client's zone, whose indexers it prefers.
+	Zone string
 	// IsOperator lets the TLS handshakes pass those that an overloaded node has queued.
 	IsOperator bool
 	// FailsOnRefusal makes Connect return the refusal of a server that waits for the sequencers, instead of asking it again.
 	FailsOnRefusal bool
 }
 
-// OperatorProtocol is the ALPN name that ClientConfig.IsOperator offers. No server selects it.
+// OperatorProtocol is the ALPN name that ClientConfig.IsOperator and the sequencers offer. No server selects it.
 const OperatorProtocol = "cutlog-operator"
 
 // DefaultServer is the gateway of `cutlog dev`.
@@ -50,6 +52,7 @@ func (c ClientConfig) ApplyDefaults() (_ ClientConfig, err error) {
 	c.TokenFile = ""
 	c.CAFile = cmp.Or(c.CAFile, os.Getenv("CUTLOG_CA_FILE"))
 	c.HistoryID = cmp.Or(c.HistoryID, os.Getenv("CUTLOG_HISTORY"))
+	c.Zone = strings.TrimSpace(cmp.Or(c.Zone, os.Getenv("CUTLOG_ZONE")))
 	c.Tunnel = c.Tunnel || os.Getenv("CUTLOG_TUNNEL") == "1"
 	gateways, err := ParseServers(c.Servers)
 	if err == nil && gateways[0].Scheme == "https" && c.CAFile == "" && isSetAndEmpty("CUTLOG_CA_FILE") {

@@ -97,7 +97,7 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 		cause := apierror.From(err)
 		return nil, apierror.New(cause.Code, "connect to %s: %s", strings.Join(config.Servers, ","), cause.Message)
 	}
-	dialer.Views = cluster.NewViewHolder(view)
+	dialer.Views, dialer.Zone = cluster.NewViewHolder(view), config.Zone
 	dialer.connectDuration = min(time.Since(start), maxConnectDuration)
 	dialer.gatewayIndex.Store(uint32(first + offset))
 	config.Tunnel = config.Tunnel || len(dialer.proxies) > 0 // a connection to a node would bypass the proxy

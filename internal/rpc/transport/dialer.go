@@ -67,6 +67,8 @@ type Dialer struct {
 	// a copied directory that no leader has confirmed. Both are set before the first use.
 	Boot              string
 	IsUnconfirmedCopy func() bool
+	// Zone, unless empty, is the zone whose indexers the calls prefer. It is set before the first use.
+	Zone string
 
 	self         cluster.NodeID // 0 for a client
 	tlsConfig    *tls.Config    // nil in a cluster without credentials

@@ -57,6 +57,8 @@ type latencyKey struct {
 type candidate struct {
 	node       cluster.NodeID
 	isFallback bool
+	// isLocal marks an indexer in the caller's zone.
+	isLocal bool
 	// running is the attempt in flight, or nil. isCharged means that the budget paid for it.
 	running   *attempt
 	isCharged bool
@@ -153,14 +155,16 @@ func (c *hedgedCall) updateCandidates() {
 	c.candidates = slices.Grow(c.candidates, len(nodes))
 	for index, node := range nodes {
 		if !slices.ContainsFunc(c.candidates, func(known candidate) bool { return known.node == node }) {
-			c.candidates = append(c.candidates, candidate{node: node, isFallback: index >= preferredCount})
+			isLocal := c.dialer.isLocalIndexer(view, node)
+			c.candidates = append(c.candidates, candidate{node: node, isFallback: index >= preferredCount, isLocal: isLocal})
 		}
 	}
 }
 
 // rankNode returns a lower number for a better node: within each tier, the expected wait.
 func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
-	const connectedTier, unconnectedTier, fullTier, fallbackTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60, 4 << 60
+	const preferredTier, localTier, connectedTier, unconnectedTier, fullTier, fallbackTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60,
+		4 << 60, 5 << 60, 6 << 60
 	if c.target.IsOrdered {
 		return 0
 	}
@@ -168,12 +172,14 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 	state := peer.getState()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
 	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
+	case ranked.isLocal && !ranked.isFallback && !state.isSlow(now, classPolicies[c.profile.Class].minHedgeDelay):
+		return localTier + wait
 	case now.Before(state.slowUntil):
 		return slowTier
 	case ranked.isFallback:
 		return fallbackTier
 	case ranked.node == c.target.Preferred:
-		return connectedTier
+		return preferredTier
 	case peer == nil && c.dialer.self == 0:
 		return unconnectedTier
 	case state.callCount >= classPolicies[c.profile.Class].callsPerConnection:
@@ -279,7 +285,7 @@ func (c *hedgedCall) collectResults(now time.Time) *attempt {
 		current.failed, current.retryAt, c.lastError = completed, now.Add(current.delays.NextBackOff()), completed.err
 		current.failedAt = now
 		if peer := completed.link; peer != nil && !errors.Is(completed.err, apierror.Overloaded) {
-			peer.updateState(func() { peer.slowUntil = now.Add(slowPeriod) })
+			peer.updateState(func() { peer.slowUntil, peer.lateCount = now.Add(slowPeriod), maxLateCount })
 		}
 	}
 	return nil
@@ -291,6 +297,10 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 		c.latency.AddSample(latency - winner.response.WaitTime)
 	} else if winner.err == nil {
 		c.latency.AddSample(latency)
+		if c.dialer.Zone != "" && winner.wasConnected {
+			isLate := isPointRead && latency > classPolicies[c.profile.Class].minHedgeDelay
+			winner.link.updateState(func() { winner.link.recordTimeliness(isLate) })
+		}
 		if winner.wasConnected && isPointRead {
 			winner.link.updateState(func() { winner.link.latency, winner.link.latencyAt = latency, now })
 			c.connectStandby(winner, latency)
@@ -306,6 +316,7 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 			peer.updateState(func() {
 				if loser.startedAt.Before(winner.startedAt) {
 					peer.slowUntil, peer.isSuspect = now.Add(slowPeriod), peer.receivedAt.Before(loser.startedAt)
+					peer.recordTimeliness(true)
 				}
 				age := now.Sub(loser.startedAt)
 				if winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {

@@ -64,6 +64,8 @@ type linkState struct {
 	isSuspect bool
 	// slowUntil is the time until which the node is tried last.
 	slowUntil time.Time
+	// lateCount is the number of the last calls, up to maxLateCount, that were all slow or overtaken.
+	lateCount int
 	// latency is that of the last point read, which ended at latencyAt.
 	latency   time.Duration
 	latencyAt time.Time
