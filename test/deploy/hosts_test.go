@@ -39,6 +39,12 @@ func (d *deployment) run(arguments ...string) string {
 	return result.Stdout
 }
 
+func (d *deployment) loadFile() *clusterfile.File {
+	file, err := clusterfile.Load(filepath.Join(d.directory, "config", clusterfile.Name))
+	require.NoError(d.t, err)
+	return file
+}
+
 func (d *deployment) getHostFlags(host string) []string {
 	return []string{"--cluster", filepath.Join("config", "hosts", host, clusterfile.Name), "--data-dir", host}
 }
@@ -69,23 +75,27 @@ func (d *deployment) waitUntilHealthy() (status cluster.Status) {
 	return status
 }
 
-func startDeployment(t *testing.T) *deployment {
+// planDeployment starts no host. initFlags are further flags of `cluster init`.
+func planDeployment(t *testing.T, initFlags ...string) *deployment {
 	testcluster.SkipUnlessSmokeTest(t)
 	d := &deployment{t: t, directory: t.TempDir(), supervisors: map[string]*exec.Cmd{}}
 	d.hosts = []string{testcluster.PickLoopbackHost(), testcluster.PickLoopbackHost(), testcluster.PickLoopbackHost()}
 	require.NoError(t, os.WriteFile(filepath.Join(d.directory, "hosts.txt"), []byte(strings.Join(d.hosts, "\n")), 0o600))
-	d.run("cluster", "init", "config", "--hosts-file", "hosts.txt", "--log-servers", "6")
-	file, err := clusterfile.Load(filepath.Join(d.directory, "config", clusterfile.Name))
-	require.NoError(t, err)
+	d.run(append([]string{"cluster", "init", "config", "--hosts-file", "hosts.txt", "--log-servers", "6"}, initFlags...)...)
 	token := strings.TrimSpace(d.run("token", "create", "--role", "admin", "--cluster-dir", "config"))
 	d.environment = []string{
-		"CUTLOG_SERVER=" + strings.Join(file.ListGatewayURLs(), ","), "CUTLOG_CA_FILE=config/ca.pem", "CUTLOG_TOKEN=" + token,
+		"CUTLOG_SERVER=" + strings.Join(d.loadFile().ListGatewayURLs(), ","), "CUTLOG_CA_FILE=config/ca.pem", "CUTLOG_TOKEN=" + token,
 	}
 	t.Cleanup(func() {
 		for host := range d.supervisors {
 			d.stopHost(host)
 		}
 	})
+	return d
+}
+
+func startDeployment(t *testing.T) *deployment {
+	d := planDeployment(t)
 	for _, host := range d.hosts {
 		d.run(append([]string{"cluster", "bootstrap"}, d.getHostFlags(host)...)...)
 		d.startHost(host)

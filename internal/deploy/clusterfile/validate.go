@@ -16,6 +16,11 @@ func (f *File) validate() (nodeIndex int, err error) {
 	if f.ClusterID == "" {
 		return -1, errors.New("cluster_id is missing")
 	}
+	for _, name := range f.TLSNames {
+		if err := cluster.ValidateHost(name); err != nil {
+			return -1, fmt.Errorf("tls_names: %w", err)
+		}
+	}
 	owners := map[string]string{}
 	for index := range f.Nodes {
 		if err := f.validateNode(&f.Nodes[index], owners); err != nil {

@@ -62,16 +62,19 @@ func LoadAuthority(directory string) (*Authority, error) {
 }
 
 // IssueCredentials writes the credentials of a host, which is a DNS name or an IP address.
-func (a *Authority) IssueCredentials(directory, host string) error {
+// The certificate is also valid for aliases, such as a load balancer's name.
+func (a *Authority) IssueCredentials(directory, host string, aliases ...string) error {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: host},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	if address := net.ParseIP(host); address != nil {
-		template.IPAddresses = []net.IP{address}
-	} else {
-		template.DNSNames = []string{host}
+	for _, name := range append([]string{host}, aliases...) {
+		if address := net.ParseIP(name); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
 	}
 	return errors.Join(
 		writeCertificate(directory, HostFile, HostKeyFile, template, &a.certificate),
