@@ -51,6 +51,9 @@ func (p *process) establishIdentity(ctx context.Context) error {
 	case p.Self.Removed:
 		return ErrRemoved
 	}
+	if err := p.storeEmptyOrigin(); err != nil {
+		return err
+	}
 	if err = ClaimDirectory(p.FS, p.DataDirectory, p.Views.Get().ClusterID, p.Self.ID); err != nil {
 		return err
 	}

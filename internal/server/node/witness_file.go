@@ -110,6 +110,18 @@ func replaceWitnessFile(directory string, record WitnessRecord) error {
 	return file.Close()
 }
 
+// storeEmptyOrigin must precede ClaimDirectory, because a directory with an owner and no witness file counts as in place.
+func (p *process) storeEmptyOrigin() error {
+	record := p.heartbeats.Witness.GetRecord()
+	if record.Origin != protocol.OriginEmpty {
+		return nil
+	}
+	if err := replaceWitnessFile(p.DataDirectory, record); !disk.IsFullError(err) {
+		return err
+	}
+	return nil // storeRecords writes it when there is space
+}
+
 // witnessFile is the open witness file. Each boot creates a new one, so that a copy which is written over it has another fileID too.
 type witnessFile struct {
 	vfs.File
