@@ -1,19 +1,22 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 const (
-	// PeerViewPath is ViewPath for nodes: its view includes the revoked tokens.
+	// PeerViewPath is ViewPath for nodes: its view is complete, and includes the revoked tokens.
 	PeerViewPath = "/internal/view"
 	// ConfirmedHeader is set in a response at PeerViewPath if the node has confirmed its view since it started,
 	// and knows of no revocation that the view lacks.
@@ -118,8 +121,27 @@ func (d *Dialer) requestPeerView(ctx context.Context, member cluster.Node, known
 	if response.StatusCode == http.StatusNoContent {
 		return known, isConfirmed, response.Body.Close()
 	}
-	view, err := decodeView(response, nil)
+	view, err := decodePeerView(response)
 	return view, isConfirmed, err
+}
+
+// WritePeerView responds at PeerViewPath. It uses the encoding of the messages, because the JSON omits what only nodes need.
+func WritePeerView(writer http.ResponseWriter, view *cluster.View) {
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = writer.Write(codec.Append(nil, view)) // fails only if the peer is gone
+}
+
+func decodePeerView(response *http.Response) (*cluster.View, error) {
+	defer response.Body.Close()
+	if err := checkResponseVersion(response); err != nil {
+		return nil, err
+	}
+	var view cluster.View
+	data, err := io.ReadAll(response.Body)
+	if err = cmp.Or(err, codec.Decode(data, &view)); err != nil {
+		return nil, fmt.Errorf("decode the cluster view: %w", err)
+	}
+	return &view, nil
 }
 
 func (d *Dialer) requestView(ctx context.Context, baseURL string, request Request, known *cluster.View) (*http.Response, error) {

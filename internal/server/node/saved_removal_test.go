@@ -39,7 +39,7 @@ func TestNodeSavesItsRemovalUnlessARestoreIsPending(t *testing.T) {
 					return
 				}
 				writer.Header().Set(transport.HistoryHeader, later.HistoryID)
-				_ = WriteJSON(writer, later)
+				transport.WritePeerView(writer, later)
 			})
 			peer.Start()
 			getSavedVersion := func() uint64 {

@@ -120,16 +120,18 @@ func (p *process) servePeerView(writer http.ResponseWriter, request *http.Reques
 	if p.confirmed.Err() != nil && (isFull || !p.authenticator.HasRevocationsBeyond(view)) {
 		writer.Header().Set(transport.ConfirmedHeader, "1")
 	}
-	return writeNewerView(writer, request, view)
+	if isViewKnown(request, view) {
+		writer.WriteHeader(http.StatusNoContent)
+	} else {
+		transport.WritePeerView(writer, view)
+	}
+	return nil
 }
 
-// writeNewerView responds with view, or with 204 unless its version exceeds the parameter newer_than.
-func writeNewerView(writer http.ResponseWriter, request *http.Request, view *cluster.View) error {
-	if known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64); err == nil && view.Version <= known {
-		writer.WriteHeader(http.StatusNoContent)
-		return nil
-	}
-	return WriteJSON(writer, view)
+// isViewKnown reports whether the parameter newer_than is at least the version of view.
+func isViewKnown(request *http.Request, view *cluster.View) bool {
+	known, err := strconv.ParseUint(request.URL.Query().Get("newer_than"), 10, 64)
+	return err == nil && view.Version <= known
 }
 
 // serveReadiness gives the details only to a reader. When the node is not

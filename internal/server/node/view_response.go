@@ -47,8 +47,12 @@ func (p *process) hideOriginalNodes(view *cluster.View) {
 func (p *process) serveView(writer http.ResponseWriter, request *http.Request) error {
 	source, view := p.Views.Get(), p.getClientView()
 	isCacheable := !p.applyConnectedAddresses(view) && view.HistoryID != ""
+	if isViewKnown(request, view) {
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	}
 	if !isCacheable || request.Header.Get("Accept-Encoding") != "gzip" || request.URL.RawQuery != "" {
-		return writeNewerView(writer, request, view)
+		return WriteJSON(writer, view)
 	}
 	cached := p.compressedView.Load()
 	if cached == nil || cached.source != source || cached.historyID != view.HistoryID {

@@ -98,11 +98,8 @@ func (c *compaction) downloadRows() error {
 	return c.writeRowSnapshot(c.set.base)
 }
 
-// downloadContent does nothing while the snapshot might be evicted again at once, or might have content that is being removed.
+// downloadContent does nothing while the snapshot might be evicted again at once.
 func (c *compaction) downloadContent() error {
-	if c.store.getRetention().Generation > c.store.getCollectedGeneration() {
-		return nil
-	}
 	position, maxBytes := c.set.flushedHead.Position, uint64(0)
 	for _, source := range c.listArchivedState(c.set, contentSnapshot, position) {
 		table := getTable(source)

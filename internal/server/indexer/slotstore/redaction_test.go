@@ -63,18 +63,25 @@ func (h *collectionHarness) checkRedactedBytes() (checkedCount int) {
 			checkedCount++
 		}
 	}
+	require.Empty(h.t, h.listRedactedRecords(func(q *query) tableList { return slices.Concat(h.listTables(), listArchivedTables(q)) }))
+	return checkedCount
+}
+
+// listRedactedRecords describes each record of a redacted version that has data.
+func (h *collectionHarness) listRedactedRecords(listTables func(*query) tableList) (descriptions []string) {
 	require.NoError(h.t, h.store.RunWithArchive(h.t.Context(), func(ctx context.Context) error {
 		q := h.store.newQuery(ctx)
 		defer q.close()
-		for _, table := range slices.Concat(h.listTables(), listArchivedTables(q)) {
+		for _, table := range listTables(q) {
 			for found := q.getCursor(table).seek([]byte{0}, 0); found != nil && table.Kind.isContent(); found = q.getCursor(table).next() {
-				isRedacted := h.retention.Redactions.Contains(string(found.name[1:]), found.position)
-				require.False(h.t, isRedacted && hasData(found.value), "%q at %d remains; archived: %v", found.name, found.position, table.isArchived())
+				if h.retention.Redactions.Contains(string(found.name[1:]), found.position) && hasData(found.value) {
+					descriptions = append(descriptions, fmt.Sprintf("%q at %d; archived: %v", found.name, found.position, table.isArchived()))
+				}
 			}
 		}
 		return q.err
 	}))
-	return checkedCount
+	return descriptions
 }
 
 // checkBases requires that a chain of partCount parts has no version whose redaction the archive has completed.
@@ -156,6 +163,26 @@ func TestRedactionAgreesWithModel(t *testing.T) {
 			h.checkPuts(100)
 		})
 	}
+}
+
+func TestPurgeRemovesRedactedBasesFromADownload(t *testing.T) {
+	t.Parallel()
+	h := newCollectionHarness(t, 0)
+	for range 10 {
+		h.writeRandomCheckpoint(30)
+	}
+	h.reloadSlots(h.slots)
+	for range 20 {
+		h.beginRedaction()
+	}
+	require.NoError(t, h.store.downloadSnapshots(t.Context()))
+	require.NotEmpty(t, h.listRedactedRecords(func(*query) tableList { return h.listTables() }), "the download has no redacted base")
+	for count := 0; h.committed.CollectedGeneration != h.retention.Generation; count++ {
+		require.Less(t, count, 500, "the redaction does not end")
+		h.writeCheckpoint(h.head, h.slots)
+	}
+	h.purgeStore()
+	h.checkRedactedBytes()
 }
 
 func TestRedactionMutantsAreDetected(t *testing.T) {
