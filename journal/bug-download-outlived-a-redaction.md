@@ -15,7 +15,8 @@ Downloads were incidental: any table of an indexer that polled the view was affe
 | Option | Verdict |
 | --- | --- |
 | Publish the fields in the JSON | No. The next internal field would repeat the bug. |
-| **Polls between nodes use the binary encoding** | A node has one encoding of the view, in messages, in polls and on disk. |
+| Polls return only the binary encoding | No. `TestNodeStopsAtAClusterVersionThatItCannotRead` failed: an outdated node [learns the cluster version from the JSON](cluster-version.md). |
+| **A poll's JSON also carries the binary encoding** | A node that supports the cluster version uses only that, as in messages and on disk. |
 
 The guard is removed. It would also have delayed every download for the length of a collection.
 

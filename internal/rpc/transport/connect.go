@@ -134,19 +134,26 @@ func decodeView(response *http.Response, err error) (*cluster.View, error) {
 	if err != nil {
 		return nil, err
 	}
+	var view cluster.View
+	if err := decodeViewBody(response, &view); err != nil {
+		return nil, err
+	}
+	return &view, nil
+}
+
+func decodeViewBody(response *http.Response, view any) (err error) {
 	defer response.Body.Close()
 	if err := checkResponseVersion(response); err != nil {
-		return nil, err
+		return err
 	}
 	body := response.Body
 	if response.Header.Get("Content-Encoding") == "gzip" {
 		if body, err = gzip.NewReader(body); err != nil {
-			return nil, fmt.Errorf("decompress the cluster view: %w", err)
+			return fmt.Errorf("decompress the cluster view: %w", err)
 		}
 	}
-	var view cluster.View
-	if err := json.NewDecoder(body).Decode(&view); err != nil {
-		return nil, fmt.Errorf("decode the cluster view: %w", err)
+	if err := json.NewDecoder(body).Decode(view); err != nil {
+		return fmt.Errorf("decode the cluster view: %w", err)
 	}
-	return &view, nil
+	return nil
 }

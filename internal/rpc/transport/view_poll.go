@@ -1,11 +1,9 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -125,20 +123,26 @@ func (d *Dialer) requestPeerView(ctx context.Context, member cluster.Node, known
 	return view, isConfirmed, err
 }
 
-// WritePeerView responds at PeerViewPath. It uses the encoding of the messages, because the JSON omits what only nodes need.
-func WritePeerView(writer http.ResponseWriter, view *cluster.View) {
-	writer.Header().Set("Content-Type", "application/octet-stream")
-	_, _ = writer.Write(codec.Append(nil, view)) // fails only if the peer is gone
+// PeerView is the response at PeerViewPath. The JSON of View omits fields that nodes need.
+// It only gives the cluster version to a node of an earlier release, which cannot decode Encoded.
+type PeerView struct {
+	*cluster.View
+	Encoded []byte `json:"encoded"`
 }
 
+// NewPeerView encodes view.
+func NewPeerView(view *cluster.View) PeerView { return PeerView{view, codec.Append(nil, view)} }
+
 func decodePeerView(response *http.Response) (*cluster.View, error) {
-	defer response.Body.Close()
-	if err := checkResponseVersion(response); err != nil {
+	received := PeerView{View: new(cluster.View)}
+	if err := decodeViewBody(response, &received); err != nil {
 		return nil, err
 	}
+	if received.ClusterVersion > cluster.SupportedVersion {
+		return received.View, nil
+	}
 	var view cluster.View
-	data, err := io.ReadAll(response.Body)
-	if err = cmp.Or(err, codec.Decode(data, &view)); err != nil {
+	if err := codec.Decode(received.Encoded, &view); err != nil {
 		return nil, fmt.Errorf("decode the cluster view: %w", err)
 	}
 	return &view, nil

@@ -39,7 +39,7 @@ func TestNodeSavesItsRemovalUnlessARestoreIsPending(t *testing.T) {
 					return
 				}
 				writer.Header().Set(transport.HistoryHeader, later.HistoryID)
-				transport.WritePeerView(writer, later)
+				_ = WriteJSON(writer, transport.NewPeerView(later))
 			})
 			peer.Start()
 			getSavedVersion := func() uint64 {

@@ -122,10 +122,9 @@ func (p *process) servePeerView(writer http.ResponseWriter, request *http.Reques
 	}
 	if isViewKnown(request, view) {
 		writer.WriteHeader(http.StatusNoContent)
-	} else {
-		transport.WritePeerView(writer, view)
+		return nil
 	}
-	return nil
+	return WriteJSON(writer, transport.NewPeerView(view))
 }
 
 // isViewKnown reports whether the parameter newer_than is at least the version of view.
