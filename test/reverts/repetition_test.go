@@ -2,6 +2,7 @@ package reverts
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"strings"
 	"sync"
@@ -235,13 +236,20 @@ func TestRevertSkipsWhatItsPredecessorSavedAfterThePlan(t *testing.T) {
 	require.Empty(t, f.readFiles())
 }
 
+var usesDeepPaths = flag.Bool("deep-paths", false, "divide the large revert by the limit of directories, which takes minutes")
+
 func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
 	f, ctx := startFixture(t), testcluster.NewContext(t)
-	// A change may name 200,000 directories, so 100 of these paths.
+	// A change may have 8 MiB of paths, so 2,084 of these.
 	formatPath := func(directory string, index int) string {
-		return fmt.Sprint(directory, index, strings.Repeat("/d", 1999))
+		return fmt.Sprintf("%s%s/%04d", directory, strings.Repeat("/"+strings.Repeat("d", 250), 16), index)
 	}
-	const fileCount, batchSize = 120, 40
+	fileCount := 2400
+	if *usesDeepPaths { // a change may name 200,000 directories, so 100 of these paths
+		formatPath = func(directory string, index int) string { return fmt.Sprint(directory, index, strings.Repeat("/d", 1999)) }
+		fileCount = 120
+	}
+	batchSize := fileCount / 3
 	original, since := tree{"a": "a\n-\nb\n"}, ""
 	for _, agent := range []string{"setup", "reverted"} {
 		for start := 0; start < fileCount; start += batchSize {
