@@ -13,6 +13,7 @@ import (
 )
 
 func TestRowsThatDoNotContinueASlotDamageIt(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		after, through change.Head
 		rowPosition    uint64

@@ -87,6 +87,7 @@ func (h *costHarness) listPositions(ctx context.Context, query protocol.Position
 }
 
 func TestRequestsOfOldReadsDoNotGrowWithHistory(t *testing.T) {
+	t.Parallel()
 	h := newCostHarness(t)
 	reads := map[string]func(context.Context){
 		"log of a rare path": func(ctx context.Context) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOfferedContentIsDiscardedInsteadOfWaitingForAFlush(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, newModel(1))
 	h.store.limits.memoryTableBytes, h.store.limits.maxFlushWait = 1000<<10, time.Hour
 	for index := range 10 {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFileCountDoesNotGrowWithTheSlots(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(1, 1000))
 	h.writeHistory(1000)
 	require.Len(t, h.store.listPartitions(), targetPartitionCount)
@@ -18,6 +19,7 @@ func TestFileCountDoesNotGrowWithTheSlots(t *testing.T) {
 }
 
 func TestDroppedSlotsArePurgedFromSharedTables(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(1, 1500))
 	h.writeHistory(100)
 	var kept cluster.SlotSet
@@ -46,6 +48,7 @@ func TestDroppedSlotsArePurgedFromSharedTables(t *testing.T) {
 }
 
 func TestPageEndsAtTheRequestedSize(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(1, 300))
 	h.store.limits.pageBytes, h.store.limits.pageDuration = protocol.MaxScanPageBytes, time.Hour
 	h.appendThrough(300, 100)

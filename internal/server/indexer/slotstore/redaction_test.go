@@ -121,6 +121,7 @@ func (h *collectionHarness) checkPuts(percent int) {
 }
 
 func TestRedactionAgreesWithModel(t *testing.T) {
+	t.Parallel()
 	for seed := range getSeedCount() {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -186,6 +187,7 @@ func TestPurgeRemovesRedactedBasesFromADownload(t *testing.T) {
 }
 
 func TestRedactionMutantsAreDetected(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("each mutant is compiled")
 	}

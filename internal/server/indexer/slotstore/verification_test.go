@@ -35,6 +35,7 @@ func (h *harness) writeEqualSizeTables() (filePath string, tablePaths [2]string)
 }
 
 func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
+	t.Parallel()
 	for _, isRunning := range []bool{false, true} {
 		h := newHarness(t, generateModel(1, 20))
 		filePath, tablePaths := h.writeEqualSizeTables()
@@ -58,6 +59,7 @@ func TestReplacedTableOfEqualSizeIsDamage(t *testing.T) {
 }
 
 func TestIdleTablesOfOldPositionsReleaseTheirFilters(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(1, 3000))
 	h.close()
 	h.limits.openTableCount = 10_000
@@ -79,12 +81,14 @@ func TestIdleTablesOfOldPositionsReleaseTheirFilters(t *testing.T) {
 }
 
 func TestRebuildReusesNoTableName(t *testing.T) {
+	t.Parallel()
 	_, firstPaths := newHarness(t, generateModel(1, 20)).writeEqualSizeTables()
 	_, secondPaths := newHarness(t, generateModel(1, 20)).writeEqualSizeTables()
 	require.NotContains(t, firstPaths, secondPaths[0])
 }
 
 func TestUnreadableManifestDeletesSlots(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(6, 100))
 	h.writeHistory(50)
 	h.close()
@@ -95,6 +99,7 @@ func TestUnreadableManifestDeletesSlots(t *testing.T) {
 }
 
 func TestDirectoryThatIsDeletedWhileOpenIsDamage(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(1, 20))
 	h.writeEqualSizeTables()
 	tableCount := len(h.listTables())
@@ -106,6 +111,7 @@ func TestDirectoryThatIsDeletedWhileOpenIsDamage(t *testing.T) {
 }
 
 func TestFailingFlushIsAProblemWhileItLasts(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(1, 20))
 	h.disk.failWrite.Store(new(func() error { return syscall.EACCES }))
 	defer startStore(t, h.store)()
@@ -115,6 +121,7 @@ func TestFailingFlushIsAProblemWhileItLasts(t *testing.T) {
 }
 
 func TestManifestWithACorruptInodeIsReplaced(t *testing.T) {
+	t.Parallel()
 	h := newHarness(t, generateModel(6, 100))
 	h.writeHistory(50)
 	h.close()
