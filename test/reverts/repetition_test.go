@@ -246,7 +246,9 @@ func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
 	}
 	fileCount := 2400
 	if *usesDeepPaths { // a change may name 200,000 directories, so 100 of these paths
-		formatPath = func(directory string, index int) string { return fmt.Sprint(directory, index, strings.Repeat("/d", 1999)) }
+		formatPath = func(directory string, index int) string {
+			return fmt.Sprint(directory, index, strings.Repeat("/d", 1999))
+		}
 		fileCount = 120
 	}
 	batchSize := fileCount / 3

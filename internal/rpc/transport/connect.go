@@ -134,6 +134,7 @@ func decodeView(response *http.Response, err error) (*cluster.View, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer response.Body.Close()
 	var view cluster.View
 	if err := decodeViewBody(response, &view); err != nil {
 		return nil, err
@@ -142,7 +143,6 @@ func decodeView(response *http.Response, err error) (*cluster.View, error) {
 }
 
 func decodeViewBody(response *http.Response, view any) (err error) {
-	defer response.Body.Close()
 	if err := checkResponseVersion(response); err != nil {
 		return err
 	}

@@ -134,6 +134,7 @@ type PeerView struct {
 func NewPeerView(view *cluster.View) PeerView { return PeerView{view, codec.Append(nil, view)} }
 
 func decodePeerView(response *http.Response) (*cluster.View, error) {
+	defer response.Body.Close()
 	received := PeerView{View: new(cluster.View)}
 	if err := decodeViewBody(response, &received); err != nil {
 		return nil, err
