@@ -28,6 +28,8 @@ type comparer struct {
 	// follower's own sum differs from it by a constant, its entry in followerOffsets.
 	deliverySum     uint64
 	followerOffsets map[uint64]followerOffset
+	// unchangedSums holds, by ID, the fingerprint sum of the files that a diff omits, from its first side until its second.
+	unchangedSums map[uint64]uint64
 }
 
 type followerOffset struct{ position, sumDifference uint64 }
@@ -35,7 +37,7 @@ type followerOffset struct{ position, sumDifference uint64 }
 func newComparer(result *Result) comparer {
 	return comparer{
 		model: newModel(result), pendingSaves: map[saveKey]Observation{},
-		pendingAbsences: map[string][]Observation{}, followerOffsets: map[uint64]followerOffset{},
+		pendingAbsences: map[string][]Observation{}, followerOffsets: map[uint64]followerOffset{}, unchangedSums: map[uint64]uint64{},
 	}
 }
 
@@ -79,6 +81,11 @@ func (c *comparer) checkObservation(observation *Observation, agent *agentState)
 	case listingObservation, archiveObservation:
 		c.result.ListingCount++
 		c.checkListing(observation)
+	case childrenObservation:
+		c.result.ListingCount++
+		c.checkChildren(observation)
+	case diffObservation:
+		c.checkDiffSide(observation)
 	case absenceObservation:
 		c.result.ReadCount++
 		if c.findLiveFile(observation.path) != nil {
@@ -141,10 +148,7 @@ func (c *comparer) checkRead(read *Observation) {
 }
 
 func (c *comparer) checkListing(listing *Observation) {
-	var expected directoryState
-	if directory := c.directories[listing.path]; directory != nil {
-		expected = *directory
-	}
+	expected := c.getDirectory(listing.path)
 	if listing.kind == archiveObservation {
 		expected.fingerprintSum = expected.termSum
 	}

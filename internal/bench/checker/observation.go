@@ -19,6 +19,8 @@ const (
 	archiveObservation
 	absenceObservation
 	followObservation
+	childrenObservation
+	diffObservation
 )
 
 // Observation is something that a client sent and got back, reduced to what the
@@ -33,7 +35,7 @@ type Observation struct {
 	// fingerprint covers the request, the history hash, the entry or the listed entries.
 	fingerprint uint64
 	// detail covers a save's conflicts or a head's tree digest, or counts the files of a read or a listing.
-	// It is the last possible position of an absence, and the ID of a follower.
+	// It is the last possible position of an absence, and the ID of a follower or a diff.
 	detail   uint64
 	sequence uint64
 	agent    AgentIndex

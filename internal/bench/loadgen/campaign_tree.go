@@ -64,9 +64,13 @@ func (l campaignLayout) formatModulePath(module int) string {
 	return fmt.Sprintf("%s/module%05d", l.root, module)
 }
 
+func (l campaignLayout) isInFlatModule(file int) bool {
+	return file/l.moduleSize%flatModuleInterval == 1
+}
+
 func (l campaignLayout) formatFilePath(file int) string {
 	module, offset := file/l.moduleSize, file%l.moduleSize
-	if module%flatModuleInterval == 1 {
+	if l.isInFlatModule(file) {
 		return fmt.Sprintf("%s/file%08d.go", l.formatModulePath(module), file)
 	}
 	component := offset / filesPerComponent

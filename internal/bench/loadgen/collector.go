@@ -22,7 +22,7 @@ const (
 // computeBallastBytes assumes that each of a campaign's several workers has its own processors, with 2 GiB each.
 func (c *Config) computeBallastBytes() int {
 	arrivals := c.getSchedule()
-	if c.Profile != ProfileCampaign || c.WorkerCount == 1 {
+	if !c.hasEditors() || c.WorkerCount == 1 {
 		return int(min(arrivals.getPeakRate()*ballastBytesPerRate, maxBallastBytes))
 	}
 	agentCount := float64(c.AgentCount) / float64(c.countAgentWorkers())

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"iter"
 	"net/http"
 	"sync"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/bench/checker"
+	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
 // maxRatePerClient keeps the shared clients' locks and sockets from limiting a run.
@@ -27,6 +29,11 @@ type connection interface {
 	// waitForOutcome returns NotFound for a change that is not durable.
 	waitForOutcome(ctx context.Context, agent string, sequence uint64) (client.Receipt, error)
 	readTree(ctx context.Context, position uint64, directory string) (checker.Listing, error)
+	// listDirectory yields the direct children of directory.
+	listDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[change.DirectoryEntry, error]
+	listDifferences(ctx context.Context, from, to uint64, directory string) iter.Seq2[change.Difference, error]
+	// searchFiles yields one match for each file below directory that contains text.
+	searchFiles(ctx context.Context, position uint64, directory, text string) iter.Seq2[client.Match, error]
 	followHistory(ctx context.Context, from uint64, visit eventVisitor) error
 	close()
 	// abort is close without releasing any agent.

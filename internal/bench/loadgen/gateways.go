@@ -30,7 +30,9 @@ const (
 
 // A gateway that streams archives can be silent for longer than the basic timeout allows. Failing
 // it makes thousands of agents reconnect, which silences the next (journal/campaign-baseline.md).
-var probeTimeouts = map[string]time.Duration{ProfileBasic: 40 * time.Millisecond, ProfileCampaign: maxProbeTimeout}
+var probeTimeouts = map[string]time.Duration{
+	ProfileBasic: 40 * time.Millisecond, ProfileCampaign: maxProbeTimeout, ProfileFleet: maxProbeTimeout,
+}
 
 // gateway is one URL and its health.
 type gateway struct {

@@ -3,6 +3,7 @@ package loadgen
 import (
 	"context"
 	"io"
+	"iter"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/bench/checker"
@@ -44,6 +45,18 @@ func (c goConnection) readTree(ctx context.Context, position uint64, directory s
 		listing.AddFile(file.Entry, file.Content)
 	}
 	return listing, nil
+}
+
+func (c goConnection) listDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[change.DirectoryEntry, error] {
+	return c.client.NewSnapshot(position).ListDirectory(ctx, directory)
+}
+
+func (c goConnection) listDifferences(ctx context.Context, from, to uint64, directory string) iter.Seq2[change.Difference, error] {
+	return c.client.NewSnapshot(from).ListDifferences(ctx, to, directory)
+}
+
+func (c goConnection) searchFiles(ctx context.Context, position uint64, directory, text string) iter.Seq2[client.Match, error] {
+	return c.client.NewSnapshot(position).SearchFiles(ctx, client.SearchQuery{Pattern: text, IsFixed: true, FilesOnly: true, Prefix: directory})
 }
 
 func (c goConnection) followHistory(ctx context.Context, from uint64, visit eventVisitor) error {

@@ -53,7 +53,7 @@ type saveMeter struct {
 
 func newSaveMeter(schedule schedule, config *Config) *saveMeter {
 	lastIntendedTime := schedule.duration
-	if config.Profile == ProfileCampaign {
+	if config.hasEditors() {
 		lastIntendedTime += maxThinkTime
 	}
 	return &saveMeter{

@@ -63,7 +63,7 @@ func (globalSource) Uint64() uint64 { return rand.Uint64() }
 
 func newTree(config *Config) *tree {
 	t := &tree{prefix: config.TreePrefix, fileCount: config.FileCount, states: make([]atomic.Uint64, config.FileCount+2)}
-	if t.layout = (basicLayout{t.prefix}); config.Profile == ProfileCampaign {
+	if t.layout = (basicLayout{t.prefix}); config.hasEditors() {
 		t.layout = newCampaignLayout(config)
 	}
 	t.first, t.end = computeShare(config.FileCount, config.WorkerIndex, config.WorkerCount)
