@@ -9,6 +9,8 @@ type ReadBlocks struct {
 	NewestFirst bool
 	// Positions, if not empty, selects only the blocks that hold these. They are in the range, and sorted in its direction.
 	Positions []uint64
+	// IsPoint asks for a point read. Its response ends before a block that is in the archive or exceeds MaxPointBytes, so it may be empty.
+	IsPoint bool
 }
 
 // IsEmpty reports whether m selects nothing.
@@ -46,6 +48,14 @@ func (m *ReadBlocks) Code(c *codec.Coder) {
 	codec.Uint(c, &m.To)
 	c.Bool(&m.NewestFirst)
 	codec.Slice(c, &m.Positions, codec.Uint)
+	c.Bool(&m.IsPoint)
+}
+
+func getBlocksProfile(request *ReadBlocks) Profile {
+	if request.IsPoint {
+		return Profile{Class: PointClass, ResponseBytes: MaxPointBytes}
+	}
+	return getPageProfile(request)
 }
 
 // Blocks has the first of the requested blocks, in the direction of the request, up to a byte limit that always admits one.

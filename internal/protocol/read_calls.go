@@ -12,6 +12,9 @@ var (
 	ReadWinnersCall     = defineCall[ReadWinners, Winners](53, "ReadWinners", getWinnersProfile)
 )
 
+// MaxPointBytes is the size at which a page of PointClass ends.
+const MaxPointBytes = 64 << 10
+
 const maxPointFileCount = 16
 
 func getFilesProfile(request *ReadFiles) Profile {
@@ -23,7 +26,13 @@ func getFilesProfile(request *ReadFiles) Profile {
 	return profile
 }
 
+// IsPoint reports whether m asks for the first page of a directory's entries, which is the only page of most directories.
+func (m *ReadTree) IsPoint() bool { return m.OnlyChildren && m.After == "" && !m.WithContent }
+
 func getTreeProfile(request *ReadTree) Profile {
+	if request.IsPoint() {
+		return getPointProfile(request)
+	}
 	profile := getPageProfile(request)
 	profile.LoadsContent = true
 	return profile

@@ -36,6 +36,13 @@ func newSmallCampaign(servers *testcluster.Cluster) Config {
 	return config
 }
 
+func newSmallFleet(servers *testcluster.Cluster) Config {
+	config := newSmallCampaign(servers)
+	config.Profile, config.FleetConfig = ProfileFleet, FleetConfig{ListingRate: 50, PollRate: 50, DiffRate: 50, SearchRate: 20}
+	config.Connections, config.BuildCount, config.FollowerCount, config.FileSize, config.EditSize = ConnectionsShared, 0, 0, 1024, 64
+	return config
+}
+
 func runAndVerify(ctx context.Context, config Config) (*Report, error) {
 	benchmark, err := Prepare(ctx, config)
 	if err != nil {

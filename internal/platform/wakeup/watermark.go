@@ -1,6 +1,7 @@
 package wakeup
 
 import (
+	"container/heap"
 	"context"
 	"slices"
 	"sync"
@@ -14,12 +15,36 @@ type Watermark struct {
 	value atomic.Uint64
 
 	mutex   sync.Mutex
-	waiters []*waiter
+	waiters waiterHeap
 }
 
 type waiter struct {
 	target  uint64
 	reached chan struct{}
+	// index is that in the heap, or -1.
+	index int
+}
+
+// waiterHeap implements heap.Interface, lowest target first.
+type waiterHeap []*waiter
+
+func (h waiterHeap) Len() int           { return len(h) }
+func (h waiterHeap) Less(i, j int) bool { return h[i].target < h[j].target }
+
+func (h waiterHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *waiterHeap) Push(element any) {
+	element.(*waiter).index = len(*h)
+	*h = append(*h, element.(*waiter))
+}
+
+func (h *waiterHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	last.index, *h = -1, slices.Delete(*h, len(*h)-1, len(*h))
+	return last
 }
 
 // Get returns the value.
@@ -45,8 +70,7 @@ func (w *Watermark) Set(value uint64) {
 func (w *Watermark) storeValue(value uint64) {
 	w.value.Store(value)
 	for len(w.waiters) > 0 && w.waiters[0].target <= value {
-		close(w.waiters[0].reached)
-		w.waiters = w.waiters[1:]
+		close(heap.Pop(&w.waiters).(*waiter).reached)
 	}
 }
 
@@ -55,17 +79,13 @@ func (w *Watermark) Wait(ctx context.Context, target uint64) error {
 	if w.Get() >= target {
 		return nil
 	}
-	self := &waiter{target, make(chan struct{})}
+	self := &waiter{target: target, reached: make(chan struct{})}
 	w.mutex.Lock()
 	if w.Get() >= target {
 		w.mutex.Unlock()
 		return nil
 	}
-	index := len(w.waiters)
-	for index > 0 && w.waiters[index-1].target > target {
-		index--
-	}
-	w.waiters = slices.Insert(w.waiters, index, self)
+	heap.Push(&w.waiters, self)
 	w.mutex.Unlock()
 	select {
 	case <-self.reached:
@@ -73,7 +93,9 @@ func (w *Watermark) Wait(ctx context.Context, target uint64) error {
 	case <-ctx.Done():
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		w.waiters = slices.DeleteFunc(w.waiters, func(other *waiter) bool { return other == self })
+		if self.index >= 0 {
+			heap.Remove(&w.waiters, self.index)
+		}
 		return context.Cause(ctx)
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// Beyond maxFetchCount requests, readers wait, and then often find their block in the cache.
 	maxFetchCount = 8
+	// A reader of up to maxPointPositionCount positions first tries a point read, as one of maxPointFetchCount.
+	maxPointPositionCount, maxPointFetchCount = 16, 32
 	// After maxWinnerPermitTime, a request for an old winner continues without its permit. It may wait for an unreachable archive.
 	maxWinnerPermitTime = time.Second
 	// maxPositionsPerRequest bounds the lists of positions that are requested from slots and sent to resolvers.
@@ -78,9 +80,20 @@ func (r *blockReader) readBlock(ctx context.Context) (_ *block.Block, err error)
 	return r.current, nil
 }
 
-func (r *blockReader) fetchBlocks(ctx context.Context) (fetched []*cachedBlock, _ error) {
-	h, request := r.history, r.remaining
-	permits := r.selectFetchPermits()
+// fetchBlocks keeps receipts, outcomes and states from waiting for scans of the history, here and at the resolver.
+func (r *blockReader) fetchBlocks(ctx context.Context) ([]*cachedBlock, error) {
+	if point := r.remaining; len(point.Positions) > 0 && len(point.Positions) <= maxPointPositionCount {
+		point.IsPoint = true
+		if fetched, err := r.history.requestBlocks(ctx, point, r.history.pointPermits); len(fetched) > 0 || err != nil {
+			return fetched, err
+		}
+	}
+	return r.history.requestBlocks(ctx, r.remaining, r.selectFetchPermits())
+}
+
+func (h *History) requestBlocks(
+	ctx context.Context, request protocol.ReadBlocks, permits *semaphore.Weighted,
+) (fetched []*cachedBlock, _ error) {
 	if err := permits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -18,7 +18,9 @@ import (
 type evictedResolvers struct{ Resolvers }
 
 func (r evictedResolvers) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
-	if request.GetFirstPosition() == 1 {
+	if request.GetFirstPosition() == 1 && request.IsPoint {
+		return new(protocol.Blocks), nil
+	} else if request.GetFirstPosition() == 1 {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
@@ -72,5 +74,43 @@ func TestWinnersInAnUnreachableArchiveDoNotBlockOtherWinners(t *testing.T) {
 		agents, err := readAgent(ctx, f.getEnd())
 		require.NoError(t, err)
 		require.Equal(t, f.source.History[f.getEnd()-1].Agent, agents[f.getEnd()])
+	})
+}
+
+// busyResolvers have no bulk permit free.
+type busyResolvers struct{ Resolvers }
+
+func (r busyResolvers) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
+	if protocol.ReadBlocksCall.GetProfile(request).Class == protocol.BulkClass {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return r.Resolvers.ReadBlocks(ctx, request)
+}
+
+func TestChangesAndStatesDoNotWaitForScansOfTheHistory(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		f := newFixture(t, 0, 0)
+		f.source.GenerateBlocks(f.random, 20)
+		f.history = New(busyResolvers{f.source}, f.source)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range 2 * maxPointFetchCount {
+			go func() {
+				_, err := f.history.ListHistory(ctx, &protocol.HistoryQuery{From: 1, To: f.getEnd()})
+				assert.Error(t, err)
+			}()
+		}
+		synctest.Wait()
+		for _, expected := range f.source.History {
+			f.history.ClearCaches()
+			head, err := f.history.GetState(ctx, expected.Position)
+			require.NoError(t, err)
+			require.Equal(t, expected.HistoryHash, head.HistoryHash)
+			f.history.ClearCaches()
+			published, err := f.history.GetChange(ctx, expected.Position)
+			require.NoError(t, err)
+			require.Equal(t, expected, *published)
+		}
 	})
 }

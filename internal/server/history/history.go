@@ -68,6 +68,8 @@ type History struct {
 	lastScanTime              atomic.Pointer[time.Time]
 	directoryCursors          *lru.Cache[string, *directoryCursor]
 	fetchPermits, scanPermits *semaphore.Weighted
+	// pointPermits are for requests that need neither a bulk permit of the resolver nor the archive.
+	pointPermits *semaphore.Weighted
 	// oldFetchPermits and oldWinnerPermits replace fetchPermits for the positions that a checkpoint covers.
 	oldFetchPermits, oldWinnerPermits *semaphore.Weighted
 
@@ -81,7 +83,7 @@ func New(resolvers Resolvers, slots Slots) *History {
 		resolvers: resolvers, slots: slots, fetchPermits: semaphore.NewWeighted(maxFetchCount), scanPermits: semaphore.NewWeighted(1),
 		oldFetchPermits: semaphore.NewWeighted(maxFetchCount), oldWinnerPermits: semaphore.NewWeighted(maxFetchCount),
 		recentHeads: make([]change.Head, 1), searches: searchTable{running: map[change.Hash]*winnerSearch{}},
-		maxScanLength: maxScanLength,
+		maxScanLength: maxScanLength, pointPermits: semaphore.NewWeighted(maxPointFetchCount),
 	}
 	h.directoryCursors, _ = lru.New[string, *directoryCursor](cachedDirectoryCount) // fails only for a size below 1
 	h.searchCaches.Store(newSearchCaches())

@@ -63,6 +63,8 @@ func readArchive[Result any](
 func (r *instance) readHistory(ctx context.Context, request *protocol.ReadBlocks, maxBytes int) ([]block.Encoded, error) {
 	if blocks, err := r.store.ReadBlocks(request, maxBytes); !errors.Is(err, store.ErrEvicted) {
 		return blocks, err
+	} else if request.IsPoint {
+		return nil, nil
 	}
 	return readArchive(ctx, r.service, func(ctx context.Context, reader *archived.Reader) ([]block.Encoded, error) {
 		return reader.ReadBlocks(ctx, request, maxBytes)

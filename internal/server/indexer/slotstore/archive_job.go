@@ -98,7 +98,7 @@ func (j *archiveJob) openArchived(slots cluster.SlotSet) *compaction {
 func (j *archiveJob) addTable(
 	q *query, pack *archive.PackWriter, metadata *tableMetadata, records iter.Seq[*record],
 ) (isAdded bool, _ error) {
-	file, err := pack.AddFile(func(output io.Writer) error { return encodeTable(j.pacer, metadata, records, output) })
+	file, err := pack.AddFile(func(output io.Writer) error { return encodeTable(j.pacer, metadata, records, nil, output) })
 	if err = cmp.Or(q.err, err, j.ctx.Err()); err != nil || metadata.RecordCount == 0 && metadata.Kind.isLayer() {
 		return false, err
 	}

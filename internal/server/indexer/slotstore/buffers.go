@@ -8,7 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
-// Most cursors of content read into reused buffers: the operating system caches the files, and each block
+// Most cursors read into reused buffers: the operating system caches the files, and each block
 // that enters Pebble's cache is an allocation. The remaining cursors admit indexes and popular blocks to that cache.
 const (
 	cacheAdmissionInterval = 16
@@ -21,7 +21,10 @@ const (
 
 // selectBufferPool returns the pool for a new cursor of table, or nil if the cursor should fill the block cache.
 func (q *query) selectBufferPool(table *table) *block.BufferPool {
-	if !table.Kind.isContent() || len(q.scanCursors) == 0 && table.cursorCount.Add(1)%cacheAdmissionInterval == 0 {
+	if !table.Kind.isContent() && table.isArchived() {
+		return nil
+	}
+	if (!table.Kind.isContent() || len(q.scanCursors) == 0) && table.cursorCount.Add(1)%cacheAdmissionInterval == 1 {
 		return nil
 	}
 	if q.buffers == nil {

@@ -73,6 +73,15 @@ type memoryTable struct {
 	versions    []version
 	heap        byteHeap
 	isFrozen    bool
+	// lastChildren has each directory with a name below it, by directoryScope.hash. The value is like versionList.previousSibling.
+	lastChildren map[uint64]uint32
+	// writes has the rows of fileSpace, by the chunk of their position.
+	writes map[uint64][]indexedWrite
+}
+
+type indexedWrite struct {
+	position  uint64
+	listIndex uint32
 }
 
 var nameSeed = maphash.MakeSeed()
@@ -81,6 +90,8 @@ var nameSeed = maphash.MakeSeed()
 type versionList struct {
 	name                   byteSpan
 	start, count, capacity uint32
+	// previousSibling is 0, or 1 more than the index of the previous list of the same directory and space.
+	previousSibling uint32
 }
 
 type version struct {
@@ -98,7 +109,10 @@ func countThrough(versions []version, position uint64) int {
 
 // newMemoryTable returns a table of slots for positions from first on, which adds its size to totalBytes.
 func newMemoryTable(slots cluster.SlotSet, first uint64, totalBytes *atomic.Int64) *memoryTable {
-	return &memoryTable{slots: slots, first: first, totalBytes: totalBytes, listIndexes: map[uint64]uint32{}}
+	return &memoryTable{
+		slots: slots, first: first, totalBytes: totalBytes, listIndexes: map[uint64]uint32{},
+		lastChildren: map[uint64]uint32{}, writes: map[uint64][]indexedWrite{},
+	}
 }
 
 // findList returns the list of name, or nil and the key for a new one.
@@ -140,13 +154,18 @@ func (m *memoryTable) insert(name []byte, position uint64, value []byte) (isNew,
 		m.listIndexes[key] = uint32(len(m.lists))
 		m.lists = append(m.lists, versionList{name: m.heap.addBytes(name)})
 		list = &m.lists[len(m.lists)-1]
-		byteCount += len(name) + nameOverheadBytes
+		if byteCount += len(name) + nameOverheadBytes; isTreeName(name) {
+			m.linkToDirectory(name)
+		}
 	}
 	versions := m.getVersions(list)
 	count := countThrough(versions, position)
 	switch isNew = count == 0 || versions[count-1].position != position; {
 	case isNew:
 		m.insertVersion(list, count, version{position, m.heap.addBytes(value)})
+		if chunk := position >> memoryChunkBits; name[0] == fileSpace {
+			m.writes[chunk] = append(m.writes[chunk], indexedWrite{position, m.listIndexes[key]})
+		}
 	case name[0] == contentSpace && isDeltaValue(value):
 		return false, false
 	default:

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"container/heap"
 	"math"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // maxStepsBeforeSeek steps of a cursor cost about as much as one seek.
@@ -11,6 +13,7 @@ const maxStepsBeforeSeek = 8
 
 // scanInput is one table of a scan.
 type scanInput struct {
+	source  source
 	cursor  cursor
 	current *record
 	set     *tableSet
@@ -40,10 +43,20 @@ func (q *query) newScan(space byte, directory, after string) *scan {
 func (s *scan) addSources(set *tableSet, visible positionRange, sources ...source) {
 	slots := s.query.selectScannedSlots(set)
 	for _, source := range sources {
-		input := &scanInput{cursor: openSlotCursor(s.query, source, slots), set: set, visible: visible, rank: len(s.query.scanCursors)}
+		input := &scanInput{source, openSlotCursor(s.query, source, slots), nil, set, visible, len(s.query.scanCursors)}
 		s.query.scanCursors = append(s.query.scanCursors, input.cursor)
 		if s.findVisible(input, input.cursor.seek(s.start, 0)) {
 			heap.Push(s, input)
+		}
+	}
+}
+
+// addDirectory is addSources for the parts of sources that are below the scan's directory, or directly inside it.
+func (s *scan) addDirectory(set *tableSet, visible positionRange, sources []source, onlyChildren bool) {
+	scope := directoryScope{xxhash.Sum64(s.prefix), onlyChildren}
+	for _, whole := range sources {
+		if part := s.query.selectDirectory(whole, scope); part != nil {
+			s.addSources(set, visible, part)
 		}
 	}
 }
