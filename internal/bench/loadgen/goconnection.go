@@ -56,7 +56,8 @@ func (c goConnection) listDifferences(ctx context.Context, from, to uint64, dire
 }
 
 func (c goConnection) searchFiles(ctx context.Context, position uint64, directory, text string) iter.Seq2[client.Match, error] {
-	return c.client.NewSnapshot(position).SearchFiles(ctx, client.SearchQuery{Pattern: text, IsFixed: true, FilesOnly: true, Prefix: directory})
+	query := client.SearchQuery{Pattern: text, IsFixed: true, FilesOnly: true, Prefix: directory}
+	return c.client.NewSnapshot(position).SearchFiles(ctx, query)
 }
 
 func (c goConnection) followHistory(ctx context.Context, from uint64, visit eventVisitor) error {

@@ -56,7 +56,7 @@ func (c *httpConnection) listDirectory(ctx context.Context, position uint64, dir
 	path := fmt.Sprintf("/v1/tree?depth=1&at=%d&prefix=%s", position, url.QueryEscape(directory))
 	return listLines(ctx, c, path, func(line []byte, child *change.DirectoryEntry) error {
 		if child.IsDirectory = bytes.HasSuffix(line, []byte(`"mode":"directory"}`)); !child.IsDirectory {
-			return child.Entry.UnmarshalJSON(line)
+			return child.UnmarshalJSON(line)
 		}
 		return json.Unmarshal(line, &struct{ Path *string }{&child.Path})
 	})

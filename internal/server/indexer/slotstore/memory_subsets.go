@@ -79,7 +79,8 @@ func (m *memoryTable) selectWrites(target *scan, positions positionRange) source
 			} else if writeCount++; writeCount > maxSubsetWriteCount {
 				return m
 			}
-			if name := m.heap.getBytes(m.lists[write.listIndex].name); bytes.HasPrefix(name, target.prefix) && bytes.Compare(name, target.start) > 0 {
+			name := m.heap.getBytes(m.lists[write.listIndex].name)
+			if bytes.HasPrefix(name, target.prefix) && bytes.Compare(name, target.start) > 0 {
 				subset.listIndexes = append(subset.listIndexes, write.listIndex)
 			}
 		}
