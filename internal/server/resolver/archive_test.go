@@ -24,6 +24,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/resolver/feedsource"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 	"github.com/civet-labs/cutlog/internal/testutil/archivetest"
@@ -173,7 +174,7 @@ func (f *archiveFixture) restartFromCheckpoint() {
 		f.startStore(f.service)
 		f.writeSnapshotIfDue()
 	} else if len(f.copyRequests) > 0 {
-		require.NoError(f, f.pipeline.ReplayHistory(f.Context(), f.getCovered(), new(<-f.copyRequests).readPage, f.publishBlock))
+		require.NoError(f, f.pipeline.ReplayHistory(f.Context(), f.getCovered(), new(<-f.copyRequests).readPage, f.prepareBlock))
 	}
 	require.Equal(f, f.getCovered(), f.feed.position.Get())
 }
@@ -291,7 +292,7 @@ func BenchmarkStartFromCheckpoint(b *testing.B) {
 			changes[index] = generate()
 			changes[index].RecordHash = change.RunningHash(f.random.Uint64())
 		}
-		f.pipeline.ResolveChanges(changes, func(resolved *block.Block) { f.store.Append(resolved.Encode()) })
+		f.pipeline.ResolveChanges(changes, pipeline.PublishInOrder(func(resolved *block.Block) { f.store.Append(resolved.Encode()) }))
 	}
 	for file := 0; file < len(generator.versions); {
 		resolveEdits(func() ordering.Change { file++; return generator.generateEdit(file - 1) })

@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
+	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/store"
 	"github.com/civet-labs/cutlog/internal/testutil/disktest"
 	"github.com/civet-labs/cutlog/internal/testutil/resolvertest"
@@ -81,9 +82,9 @@ func TestDamagedPageOfLogsPublishesNothing(t *testing.T) {
 	for range 100 {
 		f.changes = append(f.changes, f.model.GenerateChange(f.random))
 	}
-	f.pipeline.ResolveChanges(f.changes[f.pipeline.State.GetHead().Position:], func(resolved *block.Block) {
+	f.pipeline.ResolveChanges(f.changes[f.pipeline.State.GetHead().Position:], pipeline.PublishInOrder(func(resolved *block.Block) {
 		require.Equal(t, f.model.GetHead(resolved.Through.Position), resolved.Through)
-	})
+	}))
 	require.ErrorIs(t, f.pipeline.State.Logs.GetError(), codec.ErrMalformed)
 	require.ErrorIs(t, f.writeSnapshot(), codec.ErrMalformed)
 }

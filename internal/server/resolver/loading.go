@@ -107,7 +107,7 @@ func downloadState(ctx context.Context, reader *archived.Reader, local *store.St
 		return nil, fmt.Errorf("read the archived snapshot at position %d: %w", reader.Snapshot.Through, err)
 	}
 	restored, source := &pipeline.Pipeline{State: state}, makeArchiveSource(reader)
-	err = restored.ReplayHistory(ctx, source.position, source.readPage, func(*block.Block) {})
+	err = restored.ReplayHistory(ctx, source.position, source.readPage, pipeline.DiscardBlock)
 	if err == nil && restored.State.GetHead() != reader.Head {
 		err = fmt.Errorf("the archived history does not have the hashes of checkpoint %d at position %d", reader.Number, reader.Head.Position)
 	}

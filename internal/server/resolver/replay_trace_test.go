@@ -10,7 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/server/resolver/ordering"
 	"github.com/civet-labs/cutlog/internal/server/resolver/pipeline"
 	"github.com/civet-labs/cutlog/internal/server/resolver/rule"
@@ -95,7 +94,7 @@ func createTree(scale replayScale) (*campaignTrace, *pipeline.Pipeline) {
 			Log: log, Agent: formatTraceAgent(log), Sequence: t.sequences[log], Header: codec.Append(nil, &header),
 		})
 		if len(changes) == changesPerCall || first+filesPerChange >= scale.fileCount {
-			loaded.ResolveChanges(changes, func(*block.Block) {})
+			loaded.ResolveChanges(changes, pipeline.DiscardBlock)
 			changes = nil
 		}
 	}

@@ -90,7 +90,7 @@ func (f *diskFixture) generateChanges(count int) {
 	}
 	f.pipeline.ResolveChanges(
 		f.changes[f.pipeline.State.GetHead().Position:],
-		func(resolved *block.Block) { f.store.Append(resolved.Encode()) },
+		pipeline.PublishInOrder(func(resolved *block.Block) { f.store.Append(resolved.Encode()) }),
 	)
 }
 
@@ -240,11 +240,11 @@ func TestCopyContinuesInsideAPeersBlockAndRefusesAnotherHistory(t *testing.T) {
 	end := uint64(len(history.Changes))
 	copyAfter := func(changes []ordering.Change) (change.Head, error) {
 		p := pipeline.Pipeline{State: rule.New(rule.Seed{1, 2})}
-		p.ResolveChanges(changes, func(*block.Block) {})
+		p.ResolveChanges(changes, pipeline.DiscardBlock)
 		err := p.ReplayHistory(t.Context(), end, func(ctx context.Context, request *protocol.ReadBlocks) ([]block.Encoded, error) {
 			response, _ := history.ReadBlocks(ctx, request) // it never fails
 			return block.DecodeResponse(response)
-		}, func(*block.Block) {})
+		}, pipeline.DiscardBlock)
 		return p.State.GetHead(), err
 	}
 	for position := range 30 {

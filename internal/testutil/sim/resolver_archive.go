@@ -131,7 +131,7 @@ func downloadState(ctx context.Context, reader *archived.Reader) (*rule.Resolver
 		}
 		page, err := pipeline.DecodePage(blocks, after)
 		panicOnError(err)
-		panicOnError(restored.ReplayPage(page, func(*block.Block) {}))
+		panicOnError(restored.ReplayPage(page, pipeline.DiscardBlock))
 	}
 	if head := restored.State.GetHead(); head != reader.Head {
 		return nil, fmt.Errorf("the archived state has the head %+v, expected %+v", head, reader.Head)

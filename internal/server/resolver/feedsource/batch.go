@@ -3,6 +3,7 @@ package feedsource
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -50,14 +51,18 @@ func (l *itemList) takeCopy() itemList {
 	return copied
 }
 
-// BatchBuilder holds the memory that BuildBatch reuses.
-type BatchBuilder struct {
+// batchBuilder holds the memory that BuildBatch reuses.
+type batchBuilder struct {
 	rows, outcomes itemList
 	outcome        protocol.LogOutcome
 }
 
+var builderPool = sync.Pool{New: func() any { return new(batchBuilder) }}
+
 // BuildBatch returns the batch of source, which shares no memory with it.
-func (b *BatchBuilder) BuildBatch(source *block.Block) *Batch {
+func BuildBatch(source *block.Block) *Batch {
+	b := builderPool.Get().(*batchBuilder)
+	defer builderPool.Put(b)
 	for row := range source.ListRows() {
 		slot := row.GetSlot()
 		if b.rows.appendItem(slot, row); row.Kind == protocol.ReceiptRow {
@@ -67,7 +72,7 @@ func (b *BatchBuilder) BuildBatch(source *block.Block) *Batch {
 	return &Batch{source.After, source.Through, b.rows.takeCopy(), b.outcomes.takeCopy()}
 }
 
-func (b *BatchBuilder) buildOutcome(position uint64, record *block.Record) *protocol.LogOutcome {
+func (b *batchBuilder) buildOutcome(position uint64, record *block.Record) *protocol.LogOutcome {
 	outcome := change.Outcome{Status: record.Status, Position: position, Conflicts: b.outcome.Outcome.Conflicts[:0]}
 	if len(record.Conflicts) <= maxImmediateConflictCount && !record.HasDeferredWinner() {
 		outcome.Conflicts = record.AppendConflicts(outcome.Conflicts)

@@ -20,14 +20,13 @@ type Read struct {
 // BuildMessages returns the result of r from consecutive blocks, the first of which has position r.After+1.
 // It may run on any goroutine.
 func (r *Read) BuildMessages(blocks []block.Encoded) (messages []*protocol.Feed, _ error) {
-	var batches BatchBuilder
 	builder := messageBuilder{Selection: r.Selection}
 	for index, encoded := range blocks {
 		decoded, err := block.DecodeRange(encoded.Data, r.After, r.Through)
 		if err != nil {
 			return nil, err
 		}
-		if builder.addBatch(batches.BuildBatch(decoded)); builder.isFull() || index == len(blocks)-1 {
+		if builder.addBatch(BuildBatch(decoded)); builder.isFull() || index == len(blocks)-1 {
 			messages = append(messages, builder.takeMessage())
 		}
 	}

@@ -3,7 +3,6 @@ package pipeline
 
 import (
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,80 +16,14 @@ const (
 	blockHeaderBytes = 16 << 10
 	// minChargedBytes bounds the number of empty headers in a block.
 	minChargedBytes = 64
-	// prefetchedChangeCount changes have their state loaded before any of them is resolved, so that their cache misses overlap.
-	prefetchedChangeCount = 16
-	// Of the jobCount blocks in the pipeline, up to parseAheadCount are parsed ahead of the one that is resolved.
-	jobCount, parseAheadCount = 24, 8
+	// Waking a processor is worth its cost for blocksPerWorker blocks.
+	blocksPerWorker, maxWorkerCount = 2, 8
+	// Up to backlogBlockCount blocks, about two rounds of 60,000 changes a second, one processor is left to the network.
+	backlogBlockCount = 24
 )
 
-// job turns some changes into one block. Its memory is reused.
-type job struct {
-	changes     []ordering.Change
-	headerBytes uint64
-	// parsed points into buffers, except for a large change, whose memory must not be kept.
-	parsed  []*rule.Parsed
-	buffers []rule.Parsed
-	parsing sync.WaitGroup
-	block   block.Block
-}
-
-func ParseLargeHeader(seed rule.Seed, header []byte, sequence uint64) *rule.Parsed {
-	parsed := &rule.Parsed{Seed: seed}
-	parsed.Parse(header, sequence)
-	return parsed
-}
-
-func (j *job) parseChanges(seed rule.Seed) {
-	j.buffers = append(j.buffers, make([]rule.Parsed, max(len(j.changes)-len(j.buffers), 0))...)
-	for index := range j.changes {
-		next, parsed := &j.changes[index], &j.buffers[index]
-		switch {
-		case next.Prepared != nil:
-			parsed = next.Prepared.(func() *rule.Parsed)()
-		case len(next.Header) > blockHeaderBytes:
-			parsed = ParseLargeHeader(seed, next.Header, next.Sequence)
-		default:
-			parsed.Seed = seed
-			parsed.Parse(next.Header, next.Sequence)
-		}
-		j.parsed, j.headerBytes = append(j.parsed, parsed), j.headerBytes+uint64(max(len(next.Header), minChargedBytes))
-	}
-}
-
-func (j *job) resolveChanges(state *rule.Resolver) {
-	built := &j.block
-	built.After, built.CutNumber = state.GetHead(), j.changes[0].CutNumber
-	built.Records = slices.Grow(built.Records[:0], len(j.changes))[:len(j.changes)]
-	for index := range j.changes {
-		for ahead := index; index%prefetchedChangeCount == 0 && ahead < min(index+prefetchedChangeCount, len(j.changes)); ahead++ {
-			state.Prefetch(j.parsed[ahead])
-		}
-		state.Logs.CheckNext(j.changes[index].Log, j.changes[index].Sequence)
-		ResolveRecord(&built.Records[index], state, &j.changes[index], j.parsed[index])
-	}
-	built.Through = state.GetHead()
-}
-
-// publishBlock withholds the block if a log could not be read, because it may then be wrong.
-func (p *Pipeline) publishBlock(resolved *job, publish publishFunc) {
-	if p.State.Logs.GetError() == nil {
-		publish(&resolved.block)
-	}
-	resolved.releaseChanges()
-}
-
-// releaseChanges drops the references to the headers, which alias receive buffers.
-func (j *job) releaseChanges() {
-	for index := range j.block.Records {
-		j.block.Records[index].EncodedHeader, j.block.Records[index].Header = nil, nil
-		j.buffers[index].Header.Reset()
-	}
-	clear(j.parsed)
-	j.changes, j.parsed, j.headerBytes = nil, j.parsed[:0], 0
-}
-
-// SplitIntoBlocks appends the changes of each block to blocks.
-func SplitIntoBlocks(blocks [][]ordering.Change, changes []ordering.Change) [][]ordering.Change {
+// splitIntoBlocks appends the changes of each block to blocks.
+func splitIntoBlocks(blocks [][]ordering.Change, changes []ordering.Change) [][]ordering.Change {
 	for len(changes) > 0 {
 		count := 1
 		for byteCount := len(changes[0].Header); count < len(changes); count++ {
@@ -103,30 +36,57 @@ func SplitIntoBlocks(blocks [][]ordering.Change, changes []ordering.Change) [][]
 	return blocks
 }
 
-// Pipeline resolves changes in three stages. Only the second needs the live state, and so is serial:
-// parsing and hashing; the conflict rule and the history hash; and whatever the caller does with a block.
+// Pipeline takes each block through four stages: parse, resolve, prepare and publish.
+// Several blocks are parsed or prepared at once. The other two stages take them in order.
 type Pipeline struct {
 	State *rule.Resolver
 	// StateMutex is held while a block is resolved. A snapshot takes it too.
 	StateMutex sync.Mutex
 	// ReplayBytes counts the headers that a restart would resolve again. FileCount is that of state, for other goroutines.
 	ReplayBytes, FileCount atomic.Uint64
-	jobs                   [jobCount]job
-	blocks                 [][]ordering.Change
+	// freeJobs is a stack, so that the next job has memory that is still in the cache.
+	freeJobs []*job
+	blocks   [][]ordering.Change
 }
 
-// publishFunc takes the blocks in order, one at a time, on any goroutine. It must not keep them.
-type publishFunc = func(*block.Block)
+// PrepareFunc does the work on a block that needs no order, and may run concurrently for several.
+// The functions that it returns run one at a time, in position order. The block is valid until its function has returned.
+type PrepareFunc = func(*block.Block) (publish func())
 
-// ResolveChanges returns once publish has had every change, or State.Logs has failed.
-func (p *Pipeline) ResolveChanges(changes []ordering.Change, publish publishFunc) {
-	// Waking other processors costs more than they would save on a few blocks.
-	// With two, the other one serves the network, and the stages' cold memory would only add to a backlog.
-	if p.blocks = SplitIntoBlocks(p.blocks[:0], changes); len(p.blocks) > 2 && runtime.GOMAXPROCS(0) > 2 {
-		p.resolveInParallel(p.blocks, publish)
-	} else {
-		p.ResolveSerially(p.blocks, publish)
+// PublishInOrder returns a PrepareFunc that leaves all work to publish.
+func PublishInOrder(publish func(*block.Block)) PrepareFunc {
+	return func(resolved *block.Block) func() { return func() { publish(resolved) } }
+}
+
+// DiscardBlock is the PrepareFunc of a caller that needs only the state.
+func DiscardBlock(*block.Block) (publish func()) { return func() {} }
+
+// ResolveChanges returns once every change is published, or State.Logs has failed.
+func (p *Pipeline) ResolveChanges(changes []ordering.Change, prepare PrepareFunc) {
+	p.blocks = splitIntoBlocks(p.blocks[:0], changes)
+	processorCount := runtime.GOMAXPROCS(0)
+	if len(p.blocks) <= backlogBlockCount {
+		processorCount--
 	}
+	p.runWorkers(min(len(p.blocks)/blocksPerWorker, processorCount, maxWorkerCount), prepare)
+}
+
+// ResolveSerially is ResolveChanges on the caller's goroutine alone.
+func (p *Pipeline) ResolveSerially(changes []ordering.Change, prepare PrepareFunc) {
+	p.blocks = splitIntoBlocks(p.blocks[:0], changes)
+	p.runWorkers(1, prepare)
+}
+
+// runWorkers counts the caller as a worker.
+func (p *Pipeline) runWorkers(workerCount int, prepare PrepareFunc) {
+	s := &scheduler{pipeline: p, prepare: prepare}
+	s.hasTask.L = &s.mutex
+	var workers sync.WaitGroup
+	for range workerCount - 1 {
+		workers.Go(s.runTasks)
+	}
+	s.runTasks()
+	workers.Wait()
 	clear(p.blocks)
 }
 
@@ -138,37 +98,12 @@ func (p *Pipeline) resolveJob(next *job) {
 	p.FileCount.Store(uint64(p.State.GetFileCount()))
 }
 
-func (p *Pipeline) ResolveSerially(blocks [][]ordering.Change, publish publishFunc) {
-	next := &p.jobs[0]
-	for _, next.changes = range blocks {
-		next.parseChanges(p.State.GetSeed())
-		p.resolveJob(next)
-		p.publishBlock(next, publish)
+// publishJob withholds the block if a log could not be read, because it may then be wrong.
+func (p *Pipeline) publishJob(prepared *job) {
+	if p.State.Logs.GetError() == nil {
+		prepared.publish()
 	}
-}
-
-func (p *Pipeline) resolveInParallel(blocks [][]ordering.Change, publish publishFunc) {
-	// The capacity leaves room for the job being resolved and the one being published, so a job is free before it is reused.
-	resolved := make(chan *job, jobCount-parseAheadCount-2)
-	var publisher sync.WaitGroup
-	publisher.Go(func() {
-		for next := range resolved {
-			p.publishBlock(next, publish)
-		}
-	})
-	for index, startedCount := 0, 0; index < len(blocks); index++ {
-		for ; startedCount < min(index+1+parseAheadCount, len(blocks)); startedCount++ {
-			started := &p.jobs[startedCount%jobCount]
-			started.changes = blocks[startedCount]
-			started.parsing.Go(func() { started.parseChanges(p.State.GetSeed()) })
-		}
-		next := &p.jobs[index%jobCount]
-		next.parsing.Wait()
-		p.resolveJob(next)
-		resolved <- next
-	}
-	close(resolved)
-	publisher.Wait()
+	prepared.releaseChanges()
 }
 
 // MakeCursor returns where the ordering resumes after a history that ends with last.

@@ -48,9 +48,9 @@ func DecodePage(blocks []block.Encoded, after uint64) (page replayPage, _ error)
 }
 
 // ReplayPage resolves a page's changes again, and verifies the hashes before and after them.
-func (p *Pipeline) ReplayPage(page replayPage, publish publishFunc) error {
+func (p *Pipeline) ReplayPage(page replayPage, prepare PrepareFunc) error {
 	if p.State.GetHead() == page.after {
-		if p.resolveInParallel(SplitIntoBlocks(nil, page.changes), publish); p.State.GetHead() == page.through {
+		if p.ResolveChanges(page.changes, prepare); p.State.GetHead() == page.through {
 			return p.State.Logs.GetError()
 		}
 	}
@@ -62,7 +62,7 @@ type readBlocksFunc func(context.Context, *protocol.ReadBlocks) ([]block.Encoded
 
 // ReplayHistory brings the state to at least the position through, from the resolver's own history or a peer's.
 // It reads the next page while it resolves one. If the history is wrong, the error wraps codec.ErrMalformed.
-func (p *Pipeline) ReplayHistory(ctx context.Context, through uint64, readBlocks readBlocksFunc, publish publishFunc) error {
+func (p *Pipeline) ReplayHistory(ctx context.Context, through uint64, readBlocks readBlocksFunc, prepare PrepareFunc) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pages, position := make(chan replayPage), p.State.GetHead().Position
 	group.Go(func() error {
@@ -86,7 +86,7 @@ func (p *Pipeline) ReplayHistory(ctx context.Context, through uint64, readBlocks
 	})
 	group.Go(func() error {
 		for page := range pages {
-			if err := p.ReplayPage(page, publish); err != nil {
+			if err := p.ReplayPage(page, prepare); err != nil {
 				return err
 			}
 		}
