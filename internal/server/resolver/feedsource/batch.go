@@ -1,6 +1,7 @@
 package feedsource
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
 )
@@ -95,30 +97,34 @@ type Selection struct {
 
 // itemSelector collects the values of some slots from consecutive lists.
 type itemSelector struct {
-	// shared has the lists that were taken whole. selected is reused for the next message.
-	shared   [][]byte
-	selected []byte
+	// shared has the lists that were taken whole. selected has single values, and is reused for the next message.
+	shared, selected [][]byte
 }
 
 // addList returns the number of bytes that it took. slots is the same for all lists of a message.
-func (s *itemSelector) addList(list *itemList, slots *cluster.SlotSet) int {
+func (s *itemSelector) addList(list *itemList, slots *cluster.SlotSet) (byteCount int) {
 	if *slots == cluster.AllSlots {
 		s.shared = append(s.shared, list.data)
 		return len(list.data)
 	}
-	start, previousLength := uint32(0), len(s.selected)
+	start := uint32(0)
 	for _, next := range list.items {
 		if slots.Contains(next.slot) {
-			s.selected = append(codec.Grow(s.selected, int(next.end-start)), list.data[start:next.end]...)
+			value := list.data[start:next.end]
+			prefetch.Slice(value)
+			s.selected, byteCount = append(s.selected, value), byteCount+len(value)
 		}
 		start = next.end
 	}
-	return len(s.selected) - previousLength
+	return byteCount
 }
 
+// takeParts copies the single values, so that a message which waits for its connection does not retain their batches.
 func (s *itemSelector) takeParts() (parts [][]byte) {
 	if parts, s.shared = s.shared, nil; len(s.selected) > 0 {
-		parts, s.selected = [][]byte{codec.AppendInChunks(nil, s.selected)}, s.selected[:0]
+		parts = [][]byte{bytes.Join(s.selected, nil)}
+		clear(s.selected)
+		s.selected = s.selected[:0]
 	}
 	return parts
 }
