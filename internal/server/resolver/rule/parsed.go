@@ -2,13 +2,15 @@ package rule
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 const (
-	// A change with more operations lists its directories in Parse; a smaller one only if it needs them.
+	// Parse lists the directories of a change with more operations, or whose bases say that it creates or deletes a file.
 	eagerDirectoriesOperationCount = 64
 	noIndex                        = -1
 )
@@ -110,13 +112,23 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 		}
 		p.operations, p.modes = append(p.operations, parsed), append(p.modes, mode)
 	}
-	if len(p.operations) > eagerDirectoriesOperationCount {
+	if len(p.operations) > eagerDirectoriesOperationCount || slices.ContainsFunc(p.operations, expectsFileDelta) {
 		p.listDirectories()
 	}
 	if p.isLarge() {
 		p.partitionOperations()
 	}
 	p.listDeepOperations()
+}
+
+func expectsFileDelta(operation parsedOperation) bool {
+	return operation.kind == change.Delete || operation.kind == change.Put && operation.base == 0
+}
+
+// Prefetch starts to load what another processor has parsed.
+func (p *Parsed) Prefetch() {
+	prefetch.Slice(p.operations)
+	prefetch.Slice(p.modes)
 }
 
 func (p *Parsed) listDirectories() {
