@@ -94,16 +94,16 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 		queue.runs, queue.lastProgress = queue.spareRuns, now
 	}
 	for index := range cut.Entries {
+		if rest := cut.Entries[index:]; index%prefetchLength == 0 {
+			m.segments.prefetchSegments(len(rest), func(offset int) protocol.SegmentID { return rest[offset].Segment })
+		}
 		entry := &cut.Entries[index]
 		if position += entry.Count; position <= queue.receivedPosition {
 			continue
 		}
 		last := entry.First + entry.Count - 1
 		first := last + 1 - (position - queue.receivedPosition)
-		log, _ := m.findLog(entry.Log)
-		if log == nil { // the pipeline checks the sequence
-			log = m.segments.addLog(entry.Log, first-1)
-		}
+		log := m.findOrAddLog(entry, first)
 		if first != log.cut+1 || first < entry.First {
 			queue.err = fmt.Errorf("cut %d continues log %d at sequence %d, expected %d", cut.Number, entry.Log, entry.First, log.cut+1)
 			return

@@ -41,6 +41,17 @@ func (m *Machine) findLog(id protocol.LogID) (_ *logState, isOnDisk bool) {
 	return m.segments.addLog(id, resolved.Sequence), false
 }
 
+// findOrAddLog returns the log of a cut entry. A new one expects the sequence next, which the pipeline checks.
+func (m *Machine) findOrAddLog(entry *protocol.CutEntry, next uint64) *logState {
+	if state := m.segments.byID[entry.Segment]; state != nil && state.log == entry.Log {
+		return state.logState
+	}
+	if log, _ := m.findLog(entry.Log); log != nil {
+		return log
+	}
+	return m.segments.addLog(entry.Log, next-1)
+}
+
 func (t *segmentTable) addLog(id protocol.LogID, cut uint64) *logState {
 	t.logs[id] = &logState{cut: cut}
 	return t.logs[id]

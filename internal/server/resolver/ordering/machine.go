@@ -247,6 +247,9 @@ func (m *Machine) handleReport(now time.Duration, from protocol.Address, message
 
 func (m *Machine) addReports(now time.Duration, from protocol.Address, reports []protocol.SegmentReport, isPrimary bool) {
 	for index := range reports {
+		if rest := reports[index:]; index%prefetchLength == 0 {
+			m.segments.prefetchSegments(len(rest), func(offset int) protocol.SegmentID { return rest[offset].Segment })
+		}
 		report := &reports[index]
 		state := m.findReported(from, report, isPrimary)
 		if state == nil || state.isRetired {

@@ -8,6 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -99,6 +100,23 @@ func (t *segmentTable) findOrAdd(id protocol.SegmentID, log protocol.LogID, shar
 		t.byID[id], t.list = state, append(t.list, state)
 	}
 	return state
+}
+
+// prefetchLength segments are loaded at a time, before their reports or cut entries are handled.
+const prefetchLength = 32
+
+// prefetchSegments overlaps the cache misses of up to prefetchLength segments and of their logs.
+func (t *segmentTable) prefetchSegments(count int, getID func(index int) protocol.SegmentID) {
+	var found [prefetchLength]*segment
+	for index := range min(count, prefetchLength) {
+		found[index] = t.byID[getID(index)]
+		prefetch.Object(found[index])
+	}
+	for _, state := range found {
+		if state != nil {
+			prefetch.Object(state.logState)
+		}
+	}
 }
 
 // isCuttable reports whether the log's next uncut sequence is this segment's.
