@@ -153,7 +153,7 @@ func (b *fetchBuilder) add(state *segment, last uint64) {
 // fetchFromQueue sends one fetch for the first due segments of a shard, and reports whether there were any.
 func (m *Machine) fetchFromQueue(now time.Duration, shard *shardFetcher) bool {
 	builder := fetchBuilder{headerLimit: m.config.HeadersPerFetch}
-	fetchesUncut := !m.isFarBehind() && m.segments.headerBytes < m.getUncutBudget()
+	fetchesUncut := !m.isFarBehind(now) && m.segments.headerBytes < m.getUncutBudget()
 	delay := m.computeFetchDelay(now, shard.id)
 	shard.queue = slices.DeleteFunc(shard.queue, func(state *segment) bool {
 		if builder.isFull() {

@@ -180,7 +180,7 @@ func (m *Machine) MarkPrepared(now time.Duration, segment protocol.SegmentID, se
 	if state := m.segments.byID[segment]; state != nil {
 		state.unprepared = slices.DeleteFunc(state.unprepared, func(other uint64) bool { return other == sequence })
 		m.observeProgress(now, state)
-		m.sendUnsentRequests()
+		m.sendUnsentRequests(now)
 	}
 }
 
@@ -195,6 +195,8 @@ type Status struct {
 	Position, LatestPosition uint64
 	// HasCaughtUp means that Position has reached one that a sequencer reported as its last.
 	HasCaughtUp bool
+	// IsBehind and IsFarBehind mean that a lag limit is exceeded.
+	IsBehind, IsFarBehind bool
 	// BlockedShard, if not 0, is the shard whose header the next position has needed for BlockedFor.
 	BlockedShard cluster.ShardID
 	BlockedFor   time.Duration
@@ -209,6 +211,7 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 		Position: m.cuts.takenPosition, LatestPosition: max(m.watcher.latestPosition, m.cuts.receivedPosition),
 		HeaderBytes: m.segments.headerBytes, OldestUncutAge: m.requests.oldestAge,
 		HasCaughtUp: m.watcher.hasReport && m.cuts.takenPosition >= m.watcher.firstReportedPosition,
+		IsBehind:    m.isBehind(now), IsFarBehind: m.isFarBehind(now),
 	}
 	if m.cuts.isBlocked() {
 		status.BlockedShard, status.BlockedFor = m.cuts.runs[0].segment.shard, now-m.cuts.lastProgress
@@ -216,23 +219,12 @@ func (m *Machine) GetStatus(now time.Duration) Status {
 	return status
 }
 
-// isFarBehind reports whether present reports are useless to this resolver. It
-// then leaves the cut requests to the others, or, if all are behind, to later.
-func (m *Machine) isFarBehind() bool {
-	return m.getLag() > 4*m.config.WindowPositions
-}
-
-// getLag returns the number of published positions that have not been handed out.
-func (m *Machine) getLag() uint64 {
-	return max(m.watcher.latestPosition, m.cuts.takenPosition) - m.cuts.takenPosition
-}
-
 // getUncutBudget leaves a quarter of the header budget to the headers of committed cuts.
 func (m *Machine) getUncutBudget() int { return m.config.HeaderBudgetBytes / 4 * 3 }
 
 // handleReport takes the report of an aggregator or, if from is 0, of m.aggregator.
 func (m *Machine) handleReport(now time.Duration, from protocol.Address, message *protocol.ReportDurable) {
-	if m.isFarBehind() {
+	if m.isFarBehind(now) {
 		return
 	}
 	// Reports that bypassed the aggregators must not hide the silence of a primary that has a standby.

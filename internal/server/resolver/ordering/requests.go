@@ -77,14 +77,14 @@ func (r *cutRequests) markUnsent(state *segment) {
 func (m *Machine) sendRequestsIfDue(now time.Duration) {
 	if len(m.requests.unsent) > 0 && now >= m.requests.nextRequest {
 		m.requests.nextRequest = now + max(m.getIntervals().Request, round.MinInterval)
-		m.sendUnsentRequests()
+		m.sendUnsentRequests(now)
 	}
 }
 
-// sendUnsentRequests holds the requests while the resolver is a window behind.
+// sendUnsentRequests holds the requests while the resolver is behind.
 // The leader then cuts no faster than the fastest resolver resolves.
-func (m *Machine) sendUnsentRequests() {
-	if m.getLag() > m.config.WindowPositions {
+func (m *Machine) sendUnsentRequests(now time.Duration) {
+	if m.isBehind(now) {
 		return
 	}
 	requests := &m.requests
@@ -163,7 +163,7 @@ func (m *Machine) becomeRequester(now time.Duration) {
 	for _, state := range m.requests.uncut {
 		m.requests.markUnsent(state)
 	}
-	m.sendUnsentRequests()
+	m.sendUnsentRequests(now)
 }
 
 func (m *Machine) sendToLeader(message protocol.Message) {
