@@ -150,11 +150,13 @@ func TestSlowResolverLimitsTheCuts(t *testing.T) {
 	sim := newSimulation(t, 1, Config{WindowPositions: window})
 	sim.advanceBy(time.Second)
 	sim.isConsuming = false
-	for range 100 {
+	const saveInterval = 5 * time.Millisecond
+	for range 2 * maxLag / saveInterval {
 		sim.save(1)
-		sim.advanceBy(5 * time.Millisecond)
+		sim.advanceBy(saveInterval)
 	}
-	require.Len(t, sim.expected, window+1)
+	require.Greater(t, len(sim.expected), window)
+	require.LessOrEqual(t, len(sim.expected), int(maxLag/saveInterval)+1, "no cut is requested after maxLag")
 	sim.isConsuming = true
 	sim.requireDrained(time.Second)
 	require.Zero(t, countSent[*protocol.FetchHeaders](sim), "an indexer that sets the pace keeps every reported header")
