@@ -59,11 +59,14 @@ func (s *FeedStream) Code(c *codec.Coder) {
 // WatchFeed sets, acknowledges and renews all of an indexer's streams from one resolver.
 // The response is always FeedStatus, so one without streams is a probe.
 type WatchFeed struct {
+	// Time is the sender's clock, in nanoseconds.
+	Time    uint64
 	Streams [LaneCount]FeedStream
 }
 
 // Code implements codec.Value.
 func (m *WatchFeed) Code(c *codec.Coder) {
+	codec.Uint(c, &m.Time)
 	for lane := range m.Streams {
 		m.Streams[lane].Code(c)
 	}
@@ -80,6 +83,8 @@ type FeedStatus struct {
 	change.Head
 	// HasCaughtUp means that, since it loaded its state, the resolver has reached a position that a sequencer reported as its last.
 	HasCaughtUp bool
+	// WatchTime is the Time of the last WatchFeed that the resolver had handled.
+	WatchTime uint64
 	// Streams lets the indexer notice a lost Feed. It then starts a new stream; a resolver never retransmits.
 	Streams [LaneCount]StreamProgress
 }
@@ -88,6 +93,7 @@ type FeedStatus struct {
 func (m *FeedStatus) Code(c *codec.Coder) {
 	m.Head.Code(c)
 	c.Bool(&m.HasCaughtUp)
+	codec.Uint(c, &m.WatchTime)
 	for lane := range m.Streams {
 		codec.Uint(c, &m.Streams[lane].ID)
 		codec.Uint(c, &m.Streams[lane].SentPosition)

@@ -17,6 +17,9 @@ const (
 	HedgeDelay = 40 * time.Millisecond
 	// A subscription lasts for Lease, and is renewed at most once in RenewInterval.
 	RenewInterval, Lease = 100 * time.Millisecond, time.Second
+	// After a resolver's WatchHeaders, the primary aggregator omits headers for PrimaryLease, and the standby sends
+	// them for StandbyLease. The first ends earlier, so that the return to the primary leaves no gap to fetch.
+	PrimaryLease, StandbyLease = Lease / 4, Lease / 2
 	// Retention is how long unused soft state is kept. It far exceeds the interval at which log servers repeat uncut tails.
 	Retention = 10 * time.Second
 

@@ -2,16 +2,21 @@ package sim
 
 import "github.com/civet-labs/cutlog/internal/model/cluster"
 
-const standbyFile, feedSourcesFile = "server/resolver/ordering/standby.go", feedDirectory + "sources.go"
+const standbyFile = "server/resolver/ordering/standby.go"
+
+// aggregatorPauseMutations must fail TestPauseOfAnAggregator.
+var aggregatorPauseMutations = []mutation{
+	{"a resumed aggregator forwards its backlog of headers", standbyFile, "{UsesStandby: true}", "{}"},
+}
 
 // overloadMutations restore reactions to slowness that add work. TestOverload must catch them when the role is slow.
 var overloadMutations = map[cluster.Role][]mutation{
 	cluster.Indexer: {
-		{"overload: a feed that is 100 ms late has failed", feedSourcesFile,
-			"sender.probedAt+lagAllowance+3*(now-sender.probedAt)", "now+100*time.Millisecond"},
-		{"overload: a feed that is 100 ms late has failed", feedSourcesFile, "t.lag.deadline += silenceTimeout", ""},
-		{"overload: a feed that is 100 ms late has failed", feedSourcesFile, "t.lag.hasStopped ||", "t.lag.isStopping ||"},
-		{"overload: a stream moves before its source has stopped", feedSourcesFile, "t.lag.hasStopped ||", "t.lag.isStopping ||"},
+		{"overload: a feed that is 100 ms late has failed", feedFailoverFile,
+			"s.heardAt + lagAllowance + 2*s.roundTrip", "s.heardAt + 100*time.Millisecond"},
+		{"overload: a feed that is 100 ms late has failed", feedFailoverFile, "current.probedAt >= deadline", "now >= deadline"},
+		{"overload: a backlog counts as the source's lag", feedFailoverFile,
+			"isAhead && current.probedAt >= deadline", "isAhead && now >= deadline"},
 		{"overload: a writer leaves an indexer that is late", "access/writer/indexers.go",
 			"if w.indexer.isWorseThan(", "if candidate != w.indexer || w.indexer.isWorseThan("},
 	},
@@ -23,9 +28,9 @@ var overloadMutations = map[cluster.Role][]mutation{
 	},
 	cluster.Resolver: {
 		{"overload: late outcomes cause no backpressure", "access/writer/admission.go", "if l.lagWindow.size != 0 &&", "if false &&"},
-		{"overload: headers that are on the way are fetched", standbyFile, "return m.computeLateness(now, id)", "return 0"},
+		{"overload: headers that are on the way are fetched", standbyFile, "const slownessFactor = 8", "const slownessFactor = 0"},
 	},
 	cluster.Aggregator: {
-		{"overload: a late aggregator's standby sends headers", standbyFile, " && m.isPrimarySilent(now, probe.segment.shard)", ""},
+		{"overload: a late aggregator's standby sends headers", standbyFile, "m.isPrimarySilent(now, probe.segment.shard)", "true"},
 	},
 }

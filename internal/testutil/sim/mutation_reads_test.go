@@ -3,6 +3,7 @@ package sim
 const (
 	feedDirectory     = "server/indexer/feed/"
 	outcomesDirectory = "server/indexer/outcomes/delivery/"
+	feedFailoverFile  = feedDirectory + "failover.go"
 	feedSourceFile    = "server/resolver/feedsource/machine.go"
 	headQueryFile     = "server/indexer/headquery/machine.go"
 )
@@ -13,7 +14,7 @@ var readMutations = []mutation{
 		"(slot), change.Head{})", "(slot), m.streams[protocol.LiveLane].head)"},
 	{"feed: a repeated message is appended again", feedDirectory + "stream.go",
 		"case next.After == current.head:", "case next.Through.Position >= current.head.Position:"},
-	{"feed: a lost message is not requested again", feedDirectory + "stream.go", "return s.lossDeadline != 0 &&", "return false &&"},
+	{"feed: a lost message is not requested again", feedFailoverFile, "} else if hasLoss {", "} else if false {"},
 	{"feed: a copy counts as current", feedDirectory + "copies.go",
 		"getHead(slot))", "m.streams[protocol.LiveLane].head)"},
 	{"feed: a message of an earlier slot set is accepted", feedDirectory + "stream.go", "current.firstID <= message.Stream &&",
@@ -25,7 +26,8 @@ var readMutations = []mutation{
 		"for _, other := range m.watchers { if gap := w.expiry - other.expiry; gap > time.Second/10 && gap < time.Second { return } }\n" +
 			"s := &w.streams[lane]\n\tif s.sent"},
 	{"feed: outcomes wait for a slow disk", feedDirectory + "stream.go", "(lane == protocol.LiveLane || m.config", "(m.config"},
-	{"feed: a stream stays with a silent resolver", feedDirectory + "sources.go", "rank = 2", "rank = 5"},
+	{"feed: a stream stays with a silent resolver", feedFailoverFile,
+		"m.moveStream(now, s, next.id, cmp.Or(s.former, s.source))", "_ = cmp.Or(s.former)"},
 	{"move: an old owner advances a slot without its rows", feedDirectory + "watches.go",
 		"Slots: current.slots,", "Slots: current.slots.Intersect(m.slots.assigned),"},
 	{"move: an old owner keeps its slots", feedDirectory + "slots.go", "if now < m.slots.dropTime {", "if now >= 0 {"},

@@ -5,7 +5,7 @@ var roundMutations = []mutation{
 	{"a standby resolver never requests a cut", "server/resolver/ordering/requests.go",
 		"= false; now >= requests.nextRepeat {", "= false; now >= requests.nextRepeat && !requests.isStandby {"},
 	{"a standby aggregator never sends headers", "server/aggregator/aggregation/machine.go",
-		"if now < m.subscribedUntil[resolver] {", "if false {"},
+		"hasStandby: now < m.subscribedUntil[resolver]", "hasStandby: false"},
 	{"a standby aggregator never gets headers", "server/logserver/replica/report.go", "r.standbyExpiry = now + round.Lease", ""},
 	{"liveness timeouts ignore the control stride", sequencerDirectory + "liveness/tracker.go", "view.ComputeControlStride()", "1"},
 }

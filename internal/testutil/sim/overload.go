@@ -60,19 +60,24 @@ type overloadRun struct {
 // is offered multiples of it. It returns the goodput at each rate, as one line. ledger may be nil.
 // Otherwise it gets what each slow node has spent each second on.
 func RunOverload(seed uint64, ledger io.Writer) (report string, err error) {
+	return runWithBottleneck(seed, ledger, selectBottleneck(seed), (*overloadRun).checkOverloads)
+}
+
+func runWithBottleneck(seed uint64, ledger io.Writer, selected bottleneck, check func(*overloadRun, bottleneck)) (string, error) {
 	run := &overloadRun{agents: map[string]*loadAgent{}, ledger: ledger}
-	_, err = runSeed(seed, nil, func(s *simulation) {
-		run.simulation = s
-		run.runPhases(selectBottleneck(seed))
+	_, err := runSeed(seed, nil, func(s *simulation) {
+		run.simulation, s.scenario, s.isHealed = s, drawOverloadScenario(s), true
+		if s.failure = s.createCluster(); s.failure == nil {
+			run.calibrateNodes(selected)
+			check(run, selected)
+			s.waitUntil("convergence", s.computeConvergenceTimeout(), s.checkSaves, s.checkProblems, s.checkNodes, s.checkSlots, s.checkContents)
+			s.requireHeadReads(cluster.AllSlots, "at the end")
+		}
 	})
 	return run.report.String(), err
 }
 
-func (r *overloadRun) runPhases(selected bottleneck) {
-	r.scenario, r.isHealed = drawOverloadScenario(r.simulation), true
-	if r.failure = r.createCluster(); r.failure != nil {
-		return
-	}
+func (r *overloadRun) calibrateNodes(selected bottleneck) {
 	r.waitUntil("the start", failoverTimeout, r.checkProblems, r.checkNodes)
 	r.startAgents()
 	r.attachProcessors()
@@ -83,6 +88,9 @@ func (r *overloadRun) runPhases(selected bottleneck) {
 	r.offerLoad(nominalRate, stepDuration)
 	r.slowNodes = r.listSlowNodes(selected)
 	r.slowDownNodes(r.slowNodes, stepDuration)
+}
+
+func (r *overloadRun) checkOverloads(selected bottleneck) {
 	r.offerLoad(lightRate, stepDuration)
 	maxNormalLatency := 2*r.getMaxLatency() + latencyAllowance
 	capacity := r.measureCapacity()
@@ -96,8 +104,6 @@ func (r *overloadRun) runPhases(selected bottleneck) {
 	if rollCount := len(r.observer.segmentShards) - overloadAgentCount; rollCount > maxRollCount && !selected.isSingleNode {
 		r.fail("the writers rolled %d times, although all log servers are equally fast", rollCount)
 	}
-	r.waitUntil("convergence", r.computeConvergenceTimeout(), r.checkSaves, r.checkProblems, r.checkNodes, r.checkSlots, r.checkContents)
-	r.requireHeadReads(cluster.AllSlots, "at the end")
 }
 
 func (r *overloadRun) startAgents() {

@@ -5,6 +5,7 @@ package sim
 
 import (
 	"flag"
+	"io"
 	"os"
 	"testing"
 
@@ -15,20 +16,26 @@ import (
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
 
-func TestOverload(t *testing.T) {
+func runCapacitySeeds(t *testing.T, seedCount uint64, run func(seed uint64, ledger io.Writer) (string, error)) {
 	if testing.Short() {
 		t.Skip("one seed takes several seconds")
 	}
 	if *tracedSeed != 0 {
-		report, err := RunOverload(*tracedSeed, os.Stdout)
+		report, err := run(*tracedSeed, os.Stdout)
 		require.NoError(t, err, report)
 		return
 	}
-	runSeeds(t, *overloadSeedCount, 100, func(seed uint64) error {
-		report, err := RunOverload(seed, nil)
+	runSeeds(t, seedCount, 100, func(seed uint64) error {
+		report, err := run(seed, nil)
 		t.Logf("%d, %s", seed, report)
 		return err
 	})
+}
+
+func TestOverload(t *testing.T) { runCapacitySeeds(t, *overloadSeedCount, RunOverload) }
+
+func TestPauseOfAnAggregator(t *testing.T) {
+	runCapacitySeeds(t, max(*overloadSeedCount/5, 1), RunAggregatorPause)
 }
 
 // Any change of a message gives each seed other figures, so -overload-seeds 100 may then name another seed.

@@ -21,14 +21,19 @@ type Machine struct {
 	resolvers []cluster.NodeID
 	// isStandby has the shards whose headers normally pass through their other aggregator.
 	isStandby map[cluster.ShardID]bool
-	// subscribedUntil has the resolvers that get those shards' headers from this one too.
-	subscribedUntil         map[cluster.NodeID]time.Duration
+	// subscribedUntil has the resolvers that get those shards' headers from this one.
+	subscribedUntil map[cluster.NodeID]time.Duration
+	// unsubscribedUntil has those that get the other shards' headers from the standby instead.
+	unsubscribedUntil       map[cluster.NodeID]time.Duration
 	nextReport, nextRenewal time.Duration
 }
 
 // NewMachine returns the machine of the aggregator self.
 func NewMachine(self cluster.NodeID, views *cluster.ViewHolder, sender protocol.Sender) *Machine {
-	return &Machine{self: self, views: views, sender: sender, aggregator: New(), subscribedUntil: map[cluster.NodeID]time.Duration{}}
+	return &Machine{
+		self: self, views: views, sender: sender, aggregator: New(),
+		subscribedUntil: map[cluster.NodeID]time.Duration{}, unsubscribedUntil: map[cluster.NodeID]time.Duration{},
+	}
 }
 
 // Step handles one message. The owner calls SendReport after each batch of them.
@@ -39,8 +44,12 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 		m.aggregator.Tick(now)
 		m.aggregator.Add(from.GetNode(), message)
 	case *protocol.WatchHeaders:
-		m.subscribedUntil[from.GetNode()] = now + round.Lease
-		m.watchLogServers(now)
+		if message.UsesStandby {
+			m.unsubscribedUntil[from.GetNode()] = now + round.PrimaryLease
+		} else {
+			m.subscribedUntil[from.GetNode()] = now + round.StandbyLease
+			m.watchLogServers(now)
+		}
 	}
 }
 
@@ -90,23 +99,30 @@ func (m *Machine) SendReport(now time.Duration) bool {
 		}
 		return isStandby
 	})
-	reduced := omitStandbyHeaders(full)
+	// Resolvers with equal subscriptions share one report, which is compressed once.
+	reports := map[headerSelection]*protocol.ReportDurable{}
 	for _, resolver := range m.resolvers {
-		report := reduced
-		if now < m.subscribedUntil[resolver] {
-			report = full
+		selection := headerSelection{hasPrimary: now >= m.unsubscribedUntil[resolver], hasStandby: now < m.subscribedUntil[resolver]}
+		if reports[selection] == nil {
+			reports[selection] = &protocol.ReportDurable{
+				Segments:        selectHeaders(full.Segments, selection.hasPrimary),
+				StandbySegments: selectHeaders(full.StandbySegments, selection.hasStandby),
+			}
+			if m.interval > 0 { // a cluster without rounds has too few resolvers to repay it
+				reports[selection].Compress()
+			}
 		}
-		if m.interval > 0 { // a cluster without rounds has too few resolvers to repay it
-			report.Compress()
-		}
-		m.sender.Send(protocol.AddressOf(resolver), report)
+		m.sender.Send(protocol.AddressOf(resolver), reports[selection])
 	}
 	return true
 }
 
-func omitStandbyHeaders(full *protocol.ReportDurable) *protocol.ReportDurable {
-	if !slices.ContainsFunc(full.StandbySegments, func(report protocol.SegmentReport) bool { return len(report.Headers) > 0 }) {
-		return full
+// headerSelection says which parts of a report have headers.
+type headerSelection struct{ hasPrimary, hasStandby bool }
+
+func selectHeaders(reports []protocol.SegmentReport, isIncluded bool) []protocol.SegmentReport {
+	if isIncluded || !slices.ContainsFunc(reports, func(report protocol.SegmentReport) bool { return len(report.Headers) > 0 }) {
+		return reports
 	}
-	return &protocol.ReportDurable{Segments: full.Segments, StandbySegments: protocol.OmitHeaders(full.StandbySegments)}
+	return protocol.OmitHeaders(reports)
 }

@@ -19,8 +19,8 @@ func (l lastMessages) Send(to protocol.Address, message protocol.Message) bool {
 	return true
 }
 
-func TestStandbySendsHeadersOnlyToASubscriberAndOnlyForItsLease(t *testing.T) {
-	const standby, subscriber, otherResolver, logServer = 1, 3, 4, 11
+func TestSwitchToTheStandbyAffectsOneResolverAndEndsWithAnOverlap(t *testing.T) {
+	const standby, subscriber, otherResolver = 1, 3, 4
 	view := &cluster.View{
 		Nodes: []cluster.Node{
 			{ID: standby, Role: cluster.Aggregator}, {ID: 2, Role: cluster.Aggregator},
@@ -32,18 +32,26 @@ func TestStandbySendsHeadersOnlyToASubscriberAndOnlyForItsLease(t *testing.T) {
 	machine := NewMachine(standby, cluster.NewViewHolder(view), sent)
 	machine.Step(0, protocol.AddressOf(subscriber), &protocol.WatchHeaders{})
 	require.Equal(t, lastMessages{11: &protocol.WatchHeaders{}, 12: &protocol.WatchHeaders{}, 13: &protocol.WatchHeaders{}}, sent)
+	machine.Step(0, protocol.AddressOf(subscriber), &protocol.WatchHeaders{UsesStandby: true})
 
-	countHeaders := func(now time.Duration, segment protocol.SegmentID) (counts []int) {
-		report := newReport(1)
-		report.Segments[0].Segment, report.Segments[0].Shard = segment, 1
-		machine.Step(now, protocol.AddressOf(logServer), report)
-		machine.Step(now, protocol.AddressOf(logServer+1), report)
+	// The machine is the standby of shard 1, and the primary of shard 2. The result has both counts for each resolver.
+	var segment protocol.SegmentID
+	countHeaders := func(now time.Duration) (counts [][2]int) {
+		for _, shard := range view.Shards {
+			segment++
+			report := newReport(1)
+			report.Segments[0].Segment, report.Segments[0].Shard = segment, shard.ID
+			machine.Step(now, protocol.AddressOf(shard.Members[0]), report)
+			machine.Step(now, protocol.AddressOf(shard.Members[1]), report)
+		}
 		require.True(t, machine.SendReport(now))
 		for _, resolver := range view.ListResolvers() {
-			counts = append(counts, len(sent[resolver].(*protocol.ReportDurable).StandbySegments[0].Headers))
+			report := sent[resolver].(*protocol.ReportDurable)
+			counts = append(counts, [2]int{len(report.StandbySegments[0].Headers), len(report.Segments[0].Headers)})
 		}
 		return counts
 	}
-	require.Equal(t, []int{1, 0}, countHeaders(round.Lease-1, 1))
-	require.Equal(t, []int{0, 0}, countHeaders(round.Lease, 2))
+	require.Equal(t, [][2]int{{1, 0}, {0, 1}}, countHeaders(round.Lease/4-1))
+	require.Equal(t, [][2]int{{1, 1}, {0, 1}}, countHeaders(round.Lease/2-1))
+	require.Equal(t, [][2]int{{0, 1}, {0, 1}}, countHeaders(round.Lease/2))
 }

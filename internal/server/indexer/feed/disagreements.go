@@ -45,3 +45,7 @@ func (t *sourceTable) recordDisagreement(now time.Duration, resolver cluster.Nod
 	}
 	return true
 }
+
+func (t *sourceTable) expireDisagreements(now time.Duration) {
+	t.disagreements = slices.DeleteFunc(t.disagreements, func(d disagreement) bool { return now >= d.expiry || t.find(d.resolver) == nil })
+}

@@ -70,12 +70,12 @@ func TestLiveStreamLeavesAFaultyResolverAndReturns(t *testing.T) {
 	}
 }
 
-func TestLiveStreamLeavesASecondPausedResolverAfterMaxBacklogGap(t *testing.T) {
+func TestLiveStreamLeavesASecondPausedResolver(t *testing.T) {
 	s := startCurrentSimulation(t)
 	for range 2 {
-		s.resolvers[s.machine.sources.current-1].isPaused = true
+		s.resolvers[s.machine.streams[protocol.LiveLane].source-1].isPaused = true
 		faultPosition := s.position
-		s.runFor(maxBacklogGap + 3*TickInterval)
+		s.runFor(300 * time.Millisecond)
 		require.Greater(t, s.outcomeHead.Position, faultPosition)
 	}
 }
@@ -90,7 +90,7 @@ func TestLiveStreamFindsAResolverThatCatchesUpAfterTheSourceFailed(t *testing.T)
 				for index := range s.resolvers {
 					s.resolvers[index] = fakeResolver{isStalled: true}
 				}
-				failed, last := s.machine.sources.current, s.machine.sources.resolvers[resolverCount-1].id
+				failed, last := s.machine.streams[protocol.LiveLane].source, s.machine.sources.resolvers[resolverCount-1].id
 				if s.resolvers[failed-1].isPaused = true; isDisconnected {
 					s.runFor(5 * time.Millisecond)
 					s.machine.HandleDisconnect(s.now, protocol.AddressOf(failed))
@@ -234,7 +234,7 @@ func TestOnlyAMajorityOfResolversDiscardsASlot(t *testing.T) {
 
 func TestOldCommittedViewCostsNoSlot(t *testing.T) {
 	s := newSimulation(t, 1, 50_000, cluster.SlotSet{}, map[cluster.Slot]change.Head{0: makeHead(50_000, 0)})
-	s.runFor(dropDelay / 2)
+	s.runFor(time.Second)
 	s.assignSlots(cluster.NewSlotSet(0))
 	s.requireConvergence()
 	require.Zero(t, s.copyCount)

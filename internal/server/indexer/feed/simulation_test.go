@@ -35,6 +35,7 @@ type fakeResolver struct {
 	isPaused, isStalled bool
 	// readTime is how long a read of the history takes, which a stream needs unless it is at position.
 	readTime   time.Duration
+	watchTime  uint64
 	readStarts [protocol.LaneCount]time.Duration
 	// Each stream's After is its last sent position.
 	streams [protocol.LaneCount]protocol.FeedStream
@@ -116,6 +117,7 @@ func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {
 		if resolver.isPaused {
 			return
 		}
+		resolver.watchTime = message.(*protocol.WatchFeed).Time
 		for lane, requested := range message.(*protocol.WatchFeed).Streams {
 			if requested.ID != resolver.streams[lane].ID {
 				resolver.streams[lane], resolver.readStarts[lane] = requested, s.now
@@ -129,7 +131,7 @@ func (s *simulation) Send(to protocol.Address, message protocol.Message) bool {
 
 func (s *simulation) sendStatus(index int) {
 	resolver := &s.resolvers[index]
-	status := &protocol.FeedStatus{Head: makeHead(resolver.position, resolver.history), HasCaughtUp: true}
+	status := &protocol.FeedStatus{Head: makeHead(resolver.position, resolver.history), HasCaughtUp: true, WatchTime: resolver.watchTime}
 	for lane, stream := range resolver.streams {
 		status.Streams[lane] = protocol.StreamProgress{ID: stream.ID, SentPosition: stream.After}
 	}

@@ -51,7 +51,7 @@ func TestLargeMessageCrossesASlowLinkOnce(t *testing.T) {
 		}
 		s.runFor(2 * time.Second)
 		t.Log("the source's responses are late, as behind a full queue")
-		source := &s.resolvers[s.machine.sources.current-1]
+		source := s.getLiveResolver()
 		source.isPaused = true
 		s.runFor(5 * time.Second)
 		source.isPaused = false

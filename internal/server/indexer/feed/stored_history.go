@@ -5,6 +5,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // The live stream starts on the first resolver that responds. If the stored slots have another resolver's history,
@@ -40,7 +41,8 @@ func (m *Machine) followStoredHistory(now time.Duration, resolver cluster.NodeID
 	for _, candidate := range m.sources.resolvers {
 		candidate.isDiverged = candidate.id != resolver
 	}
-	m.slots.disputed, m.sources.current = nil, resolver
+	m.slots.disputed = nil
 	m.resetLiveStream(last)
+	m.startStream(now, &m.streams[protocol.LiveLane], resolver)
 	m.planStreams(now)
 }

@@ -9,13 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// A message that was sent and has not come within the loss timeout is requested again.
-	// The timeout doubles, because a message that is only late looks the same.
-	minLossTimeout, maxLossTimeout = 150 * time.Millisecond, 5 * time.Second
-	// maxWaitingCount messages wait for an earlier one, or for capacity. The flow control bounds their bytes.
-	maxWaitingCount = 4096
-)
+// maxWaitingCount messages wait for an earlier one, or for capacity. The flow control bounds their bytes.
+const maxWaitingCount = 4096
 
 // streamPlan is what a stream carries.
 type streamPlan struct {
@@ -34,27 +29,17 @@ type waitingMessage struct {
 // stream is the receiving end of one lane.
 type stream struct {
 	streamPlan
-	// source is 0 while the stream is stopped.
-	source cluster.NodeID
-	// The IDs from firstID through id have had the same plan and source, so a late message of any of them is usable.
+	failoverState
+	lane int
+	// The IDs from firstID through id have had the same plan, so a late message of any of them is usable.
 	firstID, id uint64
 	// waiting is sorted by After.Position.
 	waiting             []waitingMessage
 	unacknowledgedBytes int
-	// lossDeadline is 0 unless the source has sent positions after head.
-	lossDeadline, lossTimeout time.Duration
-	hedge                     hedge
-}
-
-// expectPosition takes evidence that the source has sent position.
-func (s *stream) expectPosition(now time.Duration, position uint64) {
-	if position > s.head.Position && s.lossDeadline == 0 {
-		s.lossDeadline = now + s.lossTimeout
-	}
-}
-
-func (s *stream) hasLostMessage(now time.Duration) bool {
-	return s.lossDeadline != 0 && now >= s.lossDeadline && !s.hasNextMessage()
+	// sentPosition is the last that source or former has reported as sent.
+	sentPosition uint64
+	// probeDebtEnd pays for the probes of stalls.
+	probeDebtEnd time.Duration
 }
 
 func (s *stream) hasNextMessage() bool {
@@ -71,61 +56,34 @@ func (s *stream) addMessage(message waitingMessage) {
 	}
 }
 
-// observeTransfers counts a message that is arriving as a sign of life, and as no loss: a second copy would share the link with it.
-func (m *Machine) observeTransfers(now time.Duration) {
-	for _, resolver := range m.sources.resolvers {
-		if resolver.isReceiving = m.config.IsReceivingFrom != nil && m.config.IsReceivingFrom(resolver.id); !resolver.isReceiving {
-			continue
-		}
-		resolver.heardAt = now
-		for lane := range m.streams {
-			if current := &m.streams[lane]; current.isRequestedFrom(resolver.id) && current.lossDeadline != 0 {
-				current.lossDeadline = now + current.lossTimeout
-			}
-		}
-	}
-}
-
-// restartStream requests the positions after the stream's head from source, under a new ID.
-func (m *Machine) restartStream(restarted *stream, source cluster.NodeID) {
-	for _, id := range []cluster.NodeID{restarted.source, source} {
-		if affected := m.sources.find(id); affected != nil {
-			affected.isWatchCurrent = false
-		}
-	}
-	m.cancelHedge(&restarted.hedge)
+// restartStream requests the positions after the stream's head again, under a new ID.
+func (m *Machine) restartStream(restarted *stream) {
+	m.setSources(restarted, restarted.source, restarted.former)
 	restarted.id++
-	restarted.source, restarted.waiting, restarted.lossDeadline = source, nil, 0
 }
 
 func (m *Machine) stopStream(stopped *stream) {
 	if stopped.source != 0 {
-		m.restartStream(stopped, 0)
+		m.setSources(stopped, 0, 0)
+		stopped.id++
 	}
 }
 
-// runStream restarts a lane if its plan or its best source has changed.
-func (m *Machine) runStream(now time.Duration, lane int, plan streamPlan) {
-	current := &m.streams[lane]
-	source := m.sources.chooseSource(now, lane, plan.head)
-	if plan != current.streamPlan || source != current.source {
-		m.restartStream(current, source)
-		current.streamPlan, current.firstID, current.lossTimeout = plan, current.id, minLossTimeout
+// runStream restarts a stream if its plan has changed, and gives it the best source.
+func (m *Machine) runStream(now time.Duration, current *stream, plan streamPlan) {
+	if plan != current.streamPlan {
+		m.restartStream(current)
+		current.streamPlan, current.firstID = plan, current.id
 	}
+	m.chooseSource(now, current)
 }
 
-func (m *Machine) handleFeed(now time.Duration, from cluster.NodeID, message *protocol.Feed) {
-	sender := m.sources.find(from)
-	if sender == nil {
-		return
-	}
-	m.sources.recordMessage(now, sender, max(sender.position, message.Through.Position))
+func (m *Machine) handleFeed(now time.Duration, sender *source, message *protocol.Feed) {
+	sender.recordMessage(now, max(sender.position, message.Through.Position))
 	for lane := range m.streams {
-		if current := &m.streams[lane]; current.source != 0 && current.firstID <= message.Stream && message.Stream <= current.id {
-			current.addMessage(waitingMessage{message, from})
-			if m.consumeMessages(now, lane); message.Stream == current.id {
-				current.expectPosition(now, message.After.Position)
-			}
+		if current := &m.streams[lane]; current.isRequestedFrom(sender.id) && current.firstID <= message.Stream && message.Stream <= current.id {
+			current.addMessage(waitingMessage{message, sender.id})
+			m.consumeMessages(now, lane)
 		}
 	}
 }
@@ -142,13 +100,13 @@ func (m *Machine) consumeMessages(now time.Duration, lane int) {
 			m.planStreams(now)
 		case next.After == current.head:
 			m.sources.setDiverged(next.sender, false)
-			m.finishHedge(now, current, next.sender)
+			m.recordProgress(now, current, next.sender)
 			m.consumeMessage(now, lane, next.Feed)
 		case next.After.Position == current.head.Position:
 			m.handleDisagreement(now, next.sender, current.head, next.After)
 		case next.Through.Position > current.head.Position && next.Stream == current.id:
 			// An earlier stream's message ended inside this one, and a message cannot be split.
-			m.restartStream(current, current.source)
+			m.restartStream(current)
 		}
 	}
 }
@@ -161,7 +119,7 @@ func (m *Machine) hasOtherHistory(resolver cluster.NodeID, head change.Head) boo
 
 func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.Feed) {
 	current, host := &m.streams[lane], m.config.Host
-	current.head, current.lossDeadline, current.lossTimeout = message.Through, 0, minLossTimeout
+	current.head = message.Through
 	if current.unacknowledgedBytes += message.GetWindowBytes(); current.unacknowledgedBytes >= protocol.FeedWindowBytes/4 {
 		m.sources.find(current.source).isWatchCurrent = false
 	}
@@ -176,7 +134,6 @@ func (m *Machine) consumeMessage(now time.Duration, lane int, message *protocol.
 		m.slots.setHead(current.slots, message.Through)
 	}
 	if lane == protocol.LiveLane {
-		m.sources.progressAt = now
 		host.DeliverOutcomes(current.outcomeSlots, message)
 	} else if message.Through.Position >= m.streams[protocol.LiveLane].head.Position {
 		needsPlan = true

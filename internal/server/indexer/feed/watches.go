@@ -3,80 +3,89 @@ package feed
 import (
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// Every resolver gets a WatchFeed each maxWatchInterval. While the live stream does not advance, its
-// source and one alternative get further ones, from minWatchInterval on, at intervals that double.
-// Those are limited to one each maxWatchInterval after a burst of stallProbeBurst, because overloaded resolvers stall all the time.
-const minWatchInterval, maxWatchInterval = protocol.FeedKeepAlive / 2, protocol.FeedLease / 4
-
+// After a burst of stallProbeBurst, a stream whose source is usable gets one probe each watchInterval: overloaded resolvers stall all the time.
 const stallProbeBurst = 4
-
-// While the source cannot feed the stream, the intervals stop doubling at maxFailoverInterval: an alternative may catch up at any time.
-const maxFailoverInterval = maxWatchInterval / 4
 
 // watchState is a source's part of the schedule of WatchFeed.
 type watchState struct {
-	watchedAt time.Duration
+	// The last WatchFeed went at watchedAt, when the live stream was at watchedPosition.
+	watchedAt       time.Duration
+	watchedPosition uint64
 	// isWatchCurrent is cleared when the resolver's streams have changed, or need an acknowledgement.
 	isWatchCurrent bool
-	// isProbed means that no FeedStatus has come since the WatchFeed at probedAt, when the live stream was at probedPosition.
-	isProbed       bool
-	probedAt       time.Duration
-	probedPosition uint64
+	// isAwaited means that it has sent nothing since the WatchFeed at awaitedSince.
+	isAwaited    bool
+	awaitedSince time.Duration
+}
+
+// getKeepAliveTime returns when a source that is up sends its next message at the latest.
+func (s *stream) getKeepAliveTime(current *source) time.Duration {
+	return max(current.heardAt, s.progressAt) + protocol.FeedKeepAlive
+}
+
+func (s *stream) isSilent(now time.Duration, current *source) bool {
+	return now >= s.getKeepAliveTime(current)+lagAllowance
 }
 
 // sendWatches renews the streams at their sources, and probes the other resolvers.
 func (m *Machine) sendWatches(now time.Duration) {
-	sources := &m.sources
-	current := sources.find(sources.current)
-	isSearching := current == nil || !current.isConnected || !sources.hasStartPosition
-	isStalled := !isSearching && sources.takeStallProbe(now, current)
-	for _, recipient := range sources.resolvers {
-		interval := maxWatchInterval
-		if isSearching {
-			interval = minWatchInterval
+	interval := watchInterval
+	if live := m.sources.find(m.streams[protocol.LiveLane].source); live == nil || !live.isConnected || !m.hasStartPosition {
+		interval = failoverInterval
+	}
+	for lane := range m.streams {
+		if current := m.sources.find(m.streams[lane].source); current != nil && m.streams[lane].takeStallProbe(now, current) {
+			m.probeAlternative(&m.streams[lane], current)
 		}
-		isAlternative := recipient != current && recipient.isCurrent && recipient.isConnected && !recipient.isProbed
-		if now >= recipient.watchedAt+interval || !recipient.isWatchCurrent || isStalled {
+	}
+	for _, recipient := range m.sources.resolvers {
+		if now >= recipient.watchedAt+interval || !recipient.isWatchCurrent {
 			m.sendWatch(now, recipient)
 		}
-		isStalled = isStalled && !isAlternative
 	}
 }
 
-// takeStallProbe reports whether current and an alternative must be probed now.
-// A source that is silent, or behind the stream, is exempt from the limit.
-func (t *sourceTable) takeStallProbe(now time.Duration, current *source) bool {
-	since, isSilent := t.progressAt, now >= current.heardAt+protocol.FeedKeepAlive+minWatchInterval
+// probeAlternative schedules a WatchFeed for current, and for the others up to the first that is likely to be usable.
+func (m *Machine) probeAlternative(s *stream, current *source) {
+	current.isWatchCurrent = false
+	for _, other := range m.sources.resolvers {
+		if other.isWatchCurrent = false; !s.isRequestedFrom(other.id) && other.isCurrent && other.isConnected && !other.isAwaited {
+			return
+		}
+	}
+}
+
+// takeStallProbe reports whether a stream that does not advance needs a probe now. The intervals double, from round.HedgeDelay on.
+func (s *stream) takeStallProbe(now time.Duration, current *source) bool {
+	since, isSilent := s.progressAt, s.isSilent(now, current)
 	if isSilent {
-		since = max(since, current.heardAt+protocol.FeedKeepAlive)
+		since = s.getKeepAliveTime(current)
 	}
-	interval, needsFailover := max(current.watchedAt-since, minWatchInterval), isSilent || !current.isCurrent
+	interval, needsFailover := max(current.watchedAt-since, round.HedgeDelay), isSilent || !current.isCurrent
 	if needsFailover {
-		interval = min(interval, maxFailoverInterval)
-	} else if t.probeDebtEnd >= now+stallProbeBurst*maxWatchInterval {
+		interval = min(interval, failoverInterval)
+	}
+	if now < max(current.watchedAt, since)+interval || !needsFailover && s.probeDebtEnd >= now+stallProbeBurst*watchInterval {
 		return false
 	}
-	if now < max(current.watchedAt, since)+interval {
-		return false
-	}
-	if current.isWatchCurrent = false; !needsFailover {
-		t.probeDebtEnd = max(t.probeDebtEnd, now) + maxWatchInterval
+	if !needsFailover {
+		s.probeDebtEnd = max(s.probeDebtEnd, now) + watchInterval
 	}
 	return true
 }
 
 func (m *Machine) sendWatch(now time.Duration, recipient *source) {
-	if recipient.watchedAt, recipient.isWatchCurrent = now, true; !recipient.isProbed {
-		recipient.isProbed, recipient.probedAt = true, now
+	if recipient.watchedAt, recipient.isWatchCurrent = now, true; !recipient.isAwaited {
+		recipient.isAwaited, recipient.awaitedSince = true, now
 	}
-	recipient.probedPosition = m.streams[protocol.LiveLane].head.Position
-	watch := new(protocol.WatchFeed)
+	recipient.watchedPosition = m.streams[protocol.LiveLane].head.Position
+	watch := &protocol.WatchFeed{Time: uint64(now)}
 	for lane := range m.streams {
-		current := &m.streams[lane]
-		if isStopping := current.source == recipient.id && m.sources.isStopping(lane); current.isRequestedFrom(recipient.id) && !isStopping {
+		if current := &m.streams[lane]; current.isRequestedFrom(recipient.id) {
 			watch.Streams[lane] = protocol.FeedStream{
 				ID: current.id, Slots: current.slots, OutcomeSlots: current.outcomeSlots, After: current.head.Position, Through: current.through,
 			}

@@ -7,12 +7,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/round"
 )
 
-// A resolver is behind, or far behind, once a published position has waited that long for it. So that a wait for
-// one header at a low rate stops no cuts, it must also lack Config.WindowPositions, or farLagFactor times as many.
-const (
-	maxLag       = round.Lease
-	farLagFactor = 4
-)
+// A resolver is behind once a published position has waited maxLag for it. So that a wait for one header at a low rate
+// stops no cuts, it must also lack Config.WindowPositions. It is far behind at farLagFactor times both.
+const farLagFactor = 4
 
 // lagSample says that the positions through last, and after the previous sample's, were published after publishedAfter.
 type lagSample struct {

@@ -17,12 +17,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/resolver/logtable"
 )
 
-// The caller ticks every BusyTickInterval while IsBusy, and every IdleTickInterval otherwise.
-const (
-	BusyTickInterval = 5 * time.Millisecond
-	IdleTickInterval = 50 * time.Millisecond
-)
-
 const (
 	defaultHeaderBudgetBytes = 128 << 20
 	defaultWindowPositions   = 1 << 17
@@ -87,8 +81,8 @@ type Machine struct {
 	requests   cutRequests
 	fetcher    fetcher
 	probes     map[protocol.Address]standbyProbe
-	// aliveUntil has the aggregators that have recently sent any report.
-	aliveUntil map[cluster.NodeID]time.Duration
+	// lastReportAt has the aggregators that have sent any report.
+	lastReportAt map[cluster.NodeID]time.Duration
 	// aggregatedUntil has the shards of which an aggregator has recently reported a new tail.
 	aggregatedUntil map[cluster.ShardID]time.Duration
 	// primaryUntil has those of which the primary aggregator has recently sent a header.
@@ -109,9 +103,9 @@ func New(config Config) *Machine {
 	return &Machine{
 		config: config, aggregator: aggregation.New(), probes: map[protocol.Address]standbyProbe{},
 		aggregatedUntil: map[cluster.ShardID]time.Duration{}, primaryUntil: map[cluster.ShardID]time.Duration{},
-		aliveUntil: map[cluster.NodeID]time.Duration{},
-		segments:   newSegmentTable(config.Prepare),
-		cuts:       newCutQueue(config.Cursor),
+		lastReportAt: map[cluster.NodeID]time.Duration{},
+		segments:     newSegmentTable(config.Prepare),
+		cuts:         newCutQueue(config.Cursor),
 		// Random nonces keep responses to an earlier process from matching.
 		fetcher: fetcher{nonce: config.Random.Uint64()},
 	}
@@ -130,7 +124,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 			m.aggregator.Add(from.GetNode(), m.filterBypass(now, message))
 			m.watchLogServer(now, from, message)
 		case *protocol.ReportDurable:
-			m.aliveUntil[from.GetNode()] = now + round.Lease
+			m.lastReportAt[from.GetNode()] = now
 			m.handleReport(now, from, message)
 		case *protocol.Headers:
 			m.handleHeaders(now, from.GetNode(), message)
@@ -168,7 +162,7 @@ func (m *Machine) Tick(now time.Duration) {
 	m.refetchMismatchedRun(now)
 	m.tickFetches(now)
 	if now >= m.nextSweep {
-		m.nextSweep = now + round.Retention/10
+		m.nextSweep = now + sweepInterval
 		m.segments.evictIdleSegments(now)
 		m.segments.evictIdleLogs(m.cuts.resolvedPosition)
 		m.segments.detachHeaders()
@@ -249,13 +243,13 @@ func (m *Machine) addReports(now time.Duration, from protocol.Address, reports [
 		}
 		if isPrimary {
 			if state.primaryDurable = max(state.primaryDurable, report.Durable); len(report.Headers) > 0 {
-				m.primaryUntil[state.shard] = now + round.Lease/4
+				m.primaryUntil[state.shard] = now + shardSilenceTimeout
 			}
 		}
 		if report.Durable > state.durable {
 			state.durable, state.durableHash = report.Durable, report.Hash
 			if from != 0 {
-				m.aggregatedUntil[state.shard] = now + round.Lease/2
+				m.aggregatedUntil[state.shard] = now + bypassTimeout
 			}
 		}
 		// A log server that reaches no sequencer repeats tails that are cut. They must not retain headers past the segment's end.

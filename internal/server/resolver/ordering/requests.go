@@ -13,8 +13,6 @@ const (
 	defaultTailsPerRequest = 8192
 	// maxRepeatedTails are repeated in each round.HedgeDelay, however many are late.
 	maxRepeatedTails = 256
-	// The last standby repeats a tail only after lastStandbyDelay, so that any other becomes the requester first.
-	lastStandbyDelay = 4 * round.HedgeDelay
 )
 
 // requestState is a segment's part of cutRequests.

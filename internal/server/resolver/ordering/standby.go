@@ -16,19 +16,25 @@ type standbyProbe struct {
 	segment               *segment
 	tail                  uint64
 	deadline, nextRenewal time.Duration
+	// Until switchedUntil the primary omits its headers.
+	switchedUntil time.Duration
 }
 
-// probePrimary subscribes to the headers of standby while a primary aggregator is silent. Fetches make up for one that is only
-// behind: of two overloaded aggregators one always is, and a subscription would double the headers through both.
+// probePrimary switches to the headers of standby once a primary aggregator is silent, and until that has caught up. Fetches make up
+// for one that is only behind: of two overloaded aggregators one always is, and a switch would send the headers to both.
 func (m *Machine) probePrimary(now time.Duration, standby protocol.Address, reports []protocol.SegmentReport) {
 	probe := m.probes[standby]
 	if probe.segment != nil && probe.segment.primaryDurable < probe.tail {
 		if now < probe.deadline {
 			return
 		}
-		if now >= probe.nextRenewal && m.isPrimarySilent(now, probe.segment.shard) {
-			probe.nextRenewal = now + round.RenewInterval
+		if now >= probe.nextRenewal && (now < probe.switchedUntil || m.isPrimarySilent(now, probe.segment.shard)) {
+			probe.nextRenewal, probe.switchedUntil = now+round.RenewInterval, now+round.PrimaryLease
 			m.config.Sender.Send(standby, &protocol.WatchHeaders{})
+			// A paused primary reads this beside its backlog, and so does not forward the stale headers.
+			if primary := m.findPrimary(probe.segment.shard); primary != 0 {
+				m.config.Sender.Send(protocol.AddressOf(primary), &protocol.WatchHeaders{UsesStandby: true})
+			}
 		}
 	}
 	probe.segment = nil
@@ -61,7 +67,10 @@ func (m *Machine) watchLogServer(now time.Duration, server protocol.Address, mes
 		return
 	}
 	m.probes[server] = standbyProbe{nextRenewal: now + round.RenewInterval}
-	isAlive := func(id cluster.NodeID) bool { return id == m.config.Self || now < m.aliveUntil[id] }
+	isAlive := func(id cluster.NodeID) bool {
+		reportedAt, hasReported := m.lastReportAt[id]
+		return id == m.config.Self || hasReported && now < reportedAt+round.Lease
+	}
 	if !slices.ContainsFunc(m.config.Views.Get().ListAggregators(message.Segments[0].Shard), isAlive) {
 		m.config.Sender.Send(server, &protocol.WatchHeaders{})
 	}
@@ -72,26 +81,34 @@ func (m *Machine) getHeaderTimeout() time.Duration {
 	return min(3*round.MinInterval+8*m.getIntervals().Cut, round.HedgeDelay)
 }
 
-// computeLateness is 0 unless a shard's recent fetches were slow. Its log servers or this resolver are then
-// overloaded, so the primary aggregator is no worse than the alternatives, which would send each header twice.
-func (m *Machine) computeLateness(now time.Duration, id cluster.ShardID) time.Duration {
-	const slownessFactor = 8
-	if shard := m.fetcher.getShard(id); now < shard.lastFetchAt+round.Retention {
-		return slownessFactor * (shard.timeout - round.HedgeDelay)
+// findPrimary returns the primary aggregator of a shard, or 0 if the shard has no standby.
+func (m *Machine) findPrimary(id cluster.ShardID) cluster.NodeID {
+	view := m.config.Views.Get()
+	if m.getIntervals().FindStandbyAggregator(view, id) == 0 {
+		return 0
 	}
-	return 0
+	return view.ListAggregators(id)[0]
 }
 
+// isPrimarySilent has a shorter timeout for all reports than for one shard's headers: an overloaded aggregator reads its log servers
+// in turn, but keeps reporting. Neither timeout depends on the fetches, because a silent primary makes those slow.
 func (m *Machine) isPrimarySilent(now time.Duration, id cluster.ShardID) bool {
-	return now >= m.primaryUntil[id]+min(m.computeLateness(now, id), round.Lease/2)
+	if now >= m.primaryUntil[id] {
+		return true
+	}
+	reportedAt, hasReported := m.lastReportAt[m.findPrimary(id)]
+	return hasReported && now >= reportedAt+primarySilenceTimeout
 }
 
 // computeFetchDelay returns how long overdue headers are still left to the primary aggregator.
 func (m *Machine) computeFetchDelay(now time.Duration, id cluster.ShardID) time.Duration {
-	if m.isPrimarySilent(now, id) {
+	const slownessFactor = 8
+	// Slow recent fetches mean that the shard's log servers or this resolver are overloaded. A fetch would then add load, and be no faster.
+	shard := m.fetcher.getShard(id)
+	if shard.timeout == round.HedgeDelay || now >= shard.lastFetchAt+round.Retention || m.isPrimarySilent(now, id) {
 		return 0
 	}
-	return m.computeLateness(now, id)
+	return slownessFactor * (shard.timeout - round.HedgeDelay)
 }
 
 func (m *Machine) getIntervals() round.Intervals {
