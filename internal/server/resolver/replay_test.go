@@ -54,7 +54,8 @@ func (r *replay) renewStreams() {
 	}
 }
 
-// deliverRounds returns once every stream has the last position. Each aggregator and each of two sequencers has a goroutine, as a connection does.
+// deliverRounds returns once every stream has the last position.
+// Each aggregator and each of two sequencers has a goroutine, as a connection does.
 func (r *replay) deliverRounds(tb testing.TB) {
 	const cutsInFlight, sequencerCount = 4, 2
 	var senders sync.WaitGroup

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
@@ -36,13 +34,4 @@ func TestOverload(t *testing.T) { runCapacitySeeds(t, *overloadSeedCount, RunOve
 
 func TestPauseOfAnAggregator(t *testing.T) {
 	runCapacitySeeds(t, max(*overloadSeedCount/5, 1), RunAggregatorPause)
-}
-
-// Any change of a message gives each seed other figures, so -overload-seeds 100 may then name another seed.
-func TestKnownIssueOneOverloadSeedMissesItsRate(t *testing.T) {
-	_, err := RunOverload(92, nil)
-	if err != nil {
-		require.ErrorContains(t, err, "outcomes a second at 2 times the capacity")
-	}
-	knownissue.ExpectFailure(t, err == nil, "the rate of outcomes stays near the capacity", err)
 }

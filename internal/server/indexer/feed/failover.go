@@ -52,7 +52,9 @@ func (m *Machine) observeTransfers(now time.Duration) {
 
 // isReceiving reports whether the next message of s may be arriving. A second copy would share the link with it.
 func (m *Machine) isReceiving(s *stream) bool {
-	return slices.ContainsFunc(m.sources.resolvers, func(resolver *source) bool { return resolver.isReceiving && s.isRequestedFrom(resolver.id) })
+	return slices.ContainsFunc(m.sources.resolvers, func(resolver *source) bool {
+		return resolver.isReceiving && s.isRequestedFrom(resolver.id)
+	})
 }
 
 // canFeed lets only the live stream try a diverged resolver, because an earlier head can precede the position where the histories differ.

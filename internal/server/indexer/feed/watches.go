@@ -7,7 +7,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// After a burst of stallProbeBurst, a stream whose source is usable gets one probe each watchInterval: overloaded resolvers stall all the time.
+// After a burst of stallProbeBurst, a stream whose source is usable gets one probe each watchInterval,
+// because overloaded resolvers stall all the time.
 const stallProbeBurst = 4
 
 // watchState is a source's part of the schedule of WatchFeed.

@@ -51,7 +51,8 @@ func (l *lagMeter) measureLag(now time.Duration, taken uint64) time.Duration {
 
 func (m *Machine) isBehindBy(now time.Duration, factor uint64) bool {
 	taken := m.cuts.takenPosition
-	return m.watcher.latestPosition > taken+factor*m.config.WindowPositions && m.watcher.lag.measureLag(now, taken) > time.Duration(factor)*maxLag
+	return m.watcher.latestPosition > taken+factor*m.config.WindowPositions &&
+		m.watcher.lag.measureLag(now, taken) > time.Duration(factor)*maxLag
 }
 
 // isBehind reports whether the resolver leaves the cut requests to the others or, if all are behind, to later.
