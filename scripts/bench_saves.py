@@ -77,6 +77,8 @@ def print_phase(phase: Any, rate: float) -> None:
     for process in phase["processes"]:
         for name in ["servers", process["role"]] if process["role"] in SERVER_ROLES else [process["role"]]:
             totals[name].update({key: process[key] for key in ("process_cores", "packets", "socket_writes")})
+    messages = Counter({name: rate["per_second"] for name, rate in phase["messages"].items() if " sent " in name})
+    print("messages/s:", ", ".join(f"{name} {count:.0f}" for name, count in messages.most_common(24)))
     latency = phase["outcome_ms"]
     print(f"{phase['name']}: {rate:.0f} saves/s, outcome p50/p99/max", end=" ")
     print(f"{latency['p50']:.1f}/{latency['p99']:.1f}/{latency['max']:.0f} ms,", end=" ")

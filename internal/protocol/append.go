@@ -32,11 +32,14 @@ func (m *Append) Code(c *codec.Coder) {
 // Each new record has an element of its own, so that the writer can compare two replicas at any sequence.
 type Acknowledge struct {
 	Tails []SignedTail
+	// BatchMilliseconds is the interval of the replica's flushes (see round.ComputeBatchDelay), or 0.
+	BatchMilliseconds uint8
 }
 
 // Code implements codec.Value.
 func (m *Acknowledge) Code(c *codec.Coder) {
 	codec.Values(c, &m.Tails)
+	codec.Uint(c, &m.BatchMilliseconds)
 }
 
 // GetPayloadSize implements Sized.

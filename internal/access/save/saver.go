@@ -59,6 +59,7 @@ type Saver struct {
 
 	mutex   sync.Mutex
 	machine *coordinator.Machine
+	sender  batchSender
 	timer   *time.Timer
 	tickAt  time.Duration
 }
@@ -77,15 +78,16 @@ func (s gatewaySender) Send(to protocol.Address, message protocol.Message) bool 
 func New(config Config) *Saver {
 	s := &Saver{config: config, startTime: time.Now(), tickAt: writer.Never}
 	s.endpoint = transport.NewEndpoint(config.Dialer, s)
+	s.sender = batchSender{endpoint: s.endpoint, hints: map[protocol.Address]batchHint{}}
 	writerConfig := writer.Config{
-		Sender: s.endpoint, Views: config.Dialer.Views, Gateway: config.Gateway,
+		Sender: &s.sender, Views: config.Dialer.Views, Gateway: config.Gateway,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	// Gateways keep their connections: they are few, and a takeover should not wait for a handshake.
 	if config.Gateway == 0 {
 		writerConfig.CloseConnection, writerConfig.UsesRelays = s.endpoint.CloseConnection, true
 	} else {
-		writerConfig.Sender = gatewaySender{s.endpoint, config.Responder}
+		writerConfig.Sender = gatewaySender{&s.sender, config.Responder}
 	}
 	s.machine = coordinator.New(coordinator.Config{
 		Config: writerConfig, IsProxy: config.IsProxy, Connectivity: config.Connectivity, MaxCachedAgents: config.MaxCachedAgents,
@@ -152,6 +154,7 @@ func (s *Saver) GetStatistics() coordinator.Statistics {
 func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Message) {
 	s.step(func(now time.Duration) {
 		for _, message := range messages {
+			s.sender.observeMessage(from, message)
 			s.machine.Step(now, from, message)
 		}
 	})

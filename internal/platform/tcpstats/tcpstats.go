@@ -25,6 +25,8 @@ type socketCounts struct {
 // countedConnection adds its socketCounts to the totals before it closes.
 type countedConnection struct {
 	*net.TCPConn
+	input, output transferState
+
 	mutex   sync.Mutex
 	counted socketCounts
 }
@@ -54,11 +56,13 @@ func (c *countedConnection) countNewTraffic() {
 // Write implements net.Conn.
 func (c *countedConnection) Write(data []byte) (int, error) {
 	writeCount.Add(1)
-	return writeSocket(c.TCPConn, data)
+	return c.output.writeSocket(c.TCPConn, data)
 }
 
 // Read implements net.Conn.
-func (c *countedConnection) Read(buffer []byte) (int, error) { return readSocket(c.TCPConn, buffer) }
+func (c *countedConnection) Read(buffer []byte) (int, error) {
+	return c.input.readSocket(c.TCPConn, buffer)
+}
 
 // Close implements net.Conn.
 func (c *countedConnection) Close() error {

@@ -6,6 +6,7 @@ package tcpstats
 import (
 	"io"
 	"net"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -13,45 +14,64 @@ import (
 // maxTransferBytes bounds the time for which a call cannot be preempted.
 const maxTransferBytes = 256 << 10
 
-func readSocket(connection *net.TCPConn, buffer []byte) (int, error) {
-	count, err := transferBytes(connection, syscall.SYS_READ, buffer)
+// transferState has the arguments and results of one direction's system call, which would otherwise be allocated for each.
+type transferState struct {
+	mutex  sync.Mutex
+	socket syscall.RawConn
+	// attempt is attemptCall.
+	attempt func(descriptor uintptr) bool
+	call    uintptr
+	buffer  []byte
+	count   uintptr
+	errno   syscall.Errno
+}
+
+func (t *transferState) readSocket(connection *net.TCPConn, buffer []byte) (int, error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	count, err := t.transferBytes(connection, syscall.SYS_READ, buffer)
 	if count == 0 && err == nil && len(buffer) > 0 {
 		err = io.EOF
 	}
 	return count, err
 }
 
-func writeSocket(connection *net.TCPConn, data []byte) (total int, err error) {
+func (t *transferState) writeSocket(connection *net.TCPConn, data []byte) (total int, err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for count := 0; total < len(data) && err == nil; total += count {
-		count, err = transferBytes(connection, syscall.SYS_WRITE, data[total:])
+		count, err = t.transferBytes(connection, syscall.SYS_WRITE, data[total:])
 	}
 	return total, err
 }
 
-// transferBytes does not tell the runtime of its call, which cannot block. Doing so would wake the
+// attemptCall does not tell the runtime of its call, which cannot block. Doing so would wake the
 // monitor thread for nearly every message of a quiet connection (journal/burst.md).
-func transferBytes(connection *net.TCPConn, call uintptr, buffer []byte) (int, error) {
-	socket, err := connection.SyscallConn()
+func (t *transferState) attemptCall(descriptor uintptr) (isDone bool) {
+	t.count, _, t.errno = syscall.RawSyscall(t.call, descriptor, uintptr(unsafe.Pointer(&t.buffer[0])), uintptr(len(t.buffer)))
+	return t.errno != syscall.EAGAIN
+}
+
+func (t *transferState) transferBytes(connection *net.TCPConn, call uintptr, buffer []byte) (_ int, err error) {
+	if t.socket == nil {
+		t.socket, err = connection.SyscallConn()
+		t.attempt = t.attemptCall
+	}
 	if err != nil || len(buffer) == 0 {
 		return 0, err
 	}
-	var count uintptr
-	var errno syscall.Errno
-	transfer := func(descriptor uintptr) bool {
-		count, _, errno = syscall.RawSyscall(call, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(min(len(buffer), maxTransferBytes)))
-		return errno != syscall.EAGAIN
-	}
+	t.call, t.buffer = call, buffer[:min(len(buffer), maxTransferBytes)]
 	operation := "read"
 	if call == syscall.SYS_READ {
-		err = socket.Read(transfer)
+		err = t.socket.Read(t.attempt)
 	} else {
-		operation, err = "write", socket.Write(transfer)
+		operation, err = "write", t.socket.Write(t.attempt)
 	}
-	if err == nil && errno != 0 {
-		err = &net.OpError{Op: operation, Net: "tcp", Source: connection.LocalAddr(), Addr: connection.RemoteAddr(), Err: errno}
+	if t.buffer = nil; err == nil && t.errno != 0 {
+		err = &net.OpError{Op: operation, Net: "tcp", Source: connection.LocalAddr(), Addr: connection.RemoteAddr(), Err: t.errno}
 	}
 	if err != nil {
 		return 0, err
 	}
-	return int(count), nil
+	return int(t.count), nil
 }

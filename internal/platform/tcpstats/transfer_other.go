@@ -4,6 +4,12 @@ package tcpstats
 
 import "net"
 
-func readSocket(connection *net.TCPConn, buffer []byte) (int, error) { return connection.Read(buffer) }
+type transferState struct{}
 
-func writeSocket(connection *net.TCPConn, data []byte) (int, error) { return connection.Write(data) }
+func (*transferState) readSocket(connection *net.TCPConn, buffer []byte) (int, error) {
+	return connection.Read(buffer)
+}
+
+func (*transferState) writeSocket(connection *net.TCPConn, data []byte) (int, error) {
+	return connection.Write(data)
+}

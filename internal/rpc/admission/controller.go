@@ -11,6 +11,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/platform/load"
+	"github.com/civet-labs/cutlog/internal/platform/stack"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -339,5 +340,8 @@ func (c *Controller) startTask(task *Task) {
 // so the backlog would form in the scheduler's queue, where consensus and saves wait like everything else.
 func runTask(task *Task) {
 	runtime.Gosched()
+	if task.Class == protocol.PointClass && !task.IsLongPoll {
+		stack.Grow()
+	}
 	task.Run()
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/wakeup"
@@ -88,6 +89,11 @@ func (e *Endpoint) Close() {
 
 // Send implements protocol.Sender.
 func (e *Endpoint) Send(to protocol.Address, message protocol.Message) bool {
+	return e.SendWithin(to, message, 0)
+}
+
+// SendWithin is Send for a message that may wait for up to delay, so that it shares a packet with later ones.
+func (e *Endpoint) SendWithin(to protocol.Address, message protocol.Message, delay time.Duration) bool {
 	payloadSize := 0
 	if sized, ok := message.(protocol.Sized); ok {
 		payloadSize = sized.GetPayloadSize()
@@ -95,10 +101,10 @@ func (e *Endpoint) Send(to protocol.Address, message protocol.Message) bool {
 	if to.GetNode() != 0 {
 		trailing, isTrailing := message.(protocol.Trailing)
 		isBulk := payloadSize > bulkThreshold || isTrailing && trailing.GetPrecedingSize() > bulkThreshold
-		return e.openMessageLink(linkKey{to, isBulk}).queue.push(message, payloadSize)
+		return e.openMessageLink(linkKey{to, isBulk}).queue.pushDelayed(message, payloadSize, delay)
 	}
 	client := e.findLink(linkKey{address: to})
-	return client != nil && client.queue.push(message, payloadSize)
+	return client != nil && client.queue.pushDelayed(message, payloadSize, delay)
 }
 
 // Preconnect dials a node ahead of the first message to it.

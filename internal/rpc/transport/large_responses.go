@@ -88,7 +88,7 @@ func (c *inboundCall) sendLargeResponse(response *protocol.CallResponse) {
 	timer := time.AfterFunc(stallTimeout, func() {
 		large.spillBody(server.NewSpillBuffer(), func() { server.Admission.ShrinkResponse(&c.Task, maxBufferSize) })
 	})
-	c.session.queue.pushReserved(large, func() {
+	c.session.queue.writeReserved(large, func() {
 		timer.Stop()
 		large.releaseBody()
 		server.Admission.ReleaseResponse(&c.Task)

@@ -38,7 +38,9 @@ type sendQueue struct {
 	spare         []protocol.Message
 	destination   io.Writer
 	handleFailure func(error)
-	isWriting     bool
+	// isWriting means that a goroutine runs runWriter, or that delayTimer will start one.
+	isWriting  bool
+	delayTimer *time.Timer
 }
 
 func newSendQueue(limit int) *sendQueue {
@@ -47,6 +49,11 @@ func newSendQueue(limit int) *sendQueue {
 
 // push admits a message of any size while the queue is below its limit.
 func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
+	return q.pushDelayed(message, payloadSize, 0)
+}
+
+// pushDelayed is push for a message that may wait for others, for at most delay.
+func (q *sendQueue) pushDelayed(message protocol.Message, payloadSize int, delay time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.size >= q.limit {
@@ -54,24 +61,32 @@ func (q *sendQueue) push(message protocol.Message, payloadSize int) bool {
 	}
 	q.messages = append(q.messages, message)
 	q.size += payloadSize + messageOverhead
-	if q.destination != nil {
-		q.startWriter()
-	} else if len(q.messages) == 1 {
+	switch {
+	case q.destination == nil && len(q.messages) == 1:
 		wakeup.Notify(q.ready)
+	case q.destination == nil:
+	case delay > 0 && q.size < writeThreshold:
+		q.startWriterAfter(delay)
+	default:
+		q.startWriter()
 	}
 	return true
 }
 
-// pushReserved queues a message whose memory the caller bounds. It calls release once the message is written or dropped.
-func (q *sendQueue) pushReserved(message protocol.Message, release func()) {
+// writeReserved queues a message whose memory the caller bounds. It calls release once the message is written or dropped.
+// Unless the queue has a writer, the caller becomes that, and so may block for as long as the connection lasts.
+func (q *sendQueue) writeReserved(message protocol.Message, release func()) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	isWriter := false
 	if q.destination == nil {
 		release()
-		return
+	} else {
+		q.messages, q.releases = append(q.messages, message), append(q.releases, release)
+		isWriter = q.claimWriter()
 	}
-	q.messages, q.releases = append(q.messages, message), append(q.releases, release)
-	q.startWriter()
+	if q.mutex.Unlock(); isWriter {
+		q.runWriter()
+	}
 }
 
 func callAll(functions []func()) {
@@ -106,6 +121,9 @@ func (q *sendQueue) detach() {
 	q.mutex.Lock()
 	releases := q.releases
 	q.destination, q.releases = nil, nil
+	if q.isWriting {
+		q.startWriter() // ends a delay
+	}
 	q.mutex.Unlock()
 	callAll(releases)
 	q.writers.Wait()
@@ -114,11 +132,31 @@ func (q *sendQueue) detach() {
 // startWriter needs the mutex. A goroutine exists only while there is something to write: with thousands of
 // connections, a parked one has a cold stack, and every garbage collection scans it (journal/save-path.md).
 func (q *sendQueue) startWriter() {
-	if !q.isWriting {
-		q.isWriting = true
-		q.writers.Add(1)
+	if q.claimWriter() {
 		go q.runWriter()
 	}
+}
+
+// startWriterAfter needs the mutex.
+func (q *sendQueue) startWriterAfter(delay time.Duration) {
+	if q.isWriting || !q.claimWriter() {
+		return
+	}
+	if q.delayTimer == nil {
+		q.delayTimer = time.AfterFunc(delay, q.runWriter)
+	} else {
+		q.delayTimer.Reset(delay)
+	}
+}
+
+// claimWriter needs the mutex. It reports whether the caller must call runWriter.
+func (q *sendQueue) claimWriter() bool {
+	if q.isWriting {
+		return q.delayTimer != nil && q.delayTimer.Stop()
+	}
+	q.isWriting = true
+	q.writers.Add(1)
+	return true
 }
 
 // runWriter writes until the queue is empty. Whatever is queued during one write goes into the next.

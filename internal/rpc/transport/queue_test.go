@@ -3,6 +3,8 @@ package transport
 import (
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -44,4 +46,47 @@ func TestSendQueueWritesInOrderAndKeepsMessagesAfterAFailure(t *testing.T) {
 	queue.push(&protocol.QueryHead{}, 0)
 	require.Len(t, queue.ready, 1, "the link must dial again")
 	require.Len(t, queue.takeAll(), 1)
+}
+
+type writeRecorder chan []byte
+
+func (r writeRecorder) Write(data []byte) (int, error) {
+	r <- append([]byte(nil), data...)
+	return len(data), nil
+}
+
+func TestDelayedMessagesShareOneWrite(t *testing.T) {
+	message := &protocol.QueryHead{}
+	frame := appendFrame(nil, message)
+	for name, test := range map[string]struct {
+		pushSecond    func(*sendQueue)
+		expectedDelay time.Duration
+	}{
+		"delayed":   {func(q *sendQueue) { q.pushDelayed(message, 0, time.Hour) }, time.Second},
+		"large":     {func(q *sendQueue) { q.pushDelayed(message, writeThreshold, time.Hour) }, 0},
+		"undelayed": {func(q *sendQueue) { q.push(message, 0) }, 0},
+		"response":  {func(q *sendQueue) { q.writeReserved(message, func() {}) }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				queue, writes := newSendQueue(1<<20), make(writeRecorder, 2)
+				queue.attach(writes, nil)
+				for range 2 {
+					synctest.Wait()
+					start := time.Now()
+					queue.pushDelayed(message, 0, time.Second)
+					synctest.Wait()
+					test.pushSecond(queue)
+					require.Equal(t, append(frame, frame...), <-writes)
+					require.Equal(t, test.expectedDelay, time.Since(start))
+				}
+				synctest.Wait()
+				start := time.Now()
+				queue.pushDelayed(message, 0, time.Second)
+				queue.detach()
+				require.Zero(t, time.Since(start))
+				require.Empty(t, writes)
+			})
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -42,7 +43,9 @@ func delayAcknowledgements(connection net.Conn) {
 	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
 		// Errors mean that the socket is closed, which the next read reports.
 		_ = socket.Control(func(descriptor uintptr) {
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+			var isQuick int32 // a raw call does not wake the runtime's monitor thread
+			_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+				uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 		})
 	}
 }

@@ -317,7 +317,7 @@ func (a *acknowledger) queueAcknowledgement(s *segment, first uint64) {
 	}
 }
 
-func (a *acknowledger) sendAcknowledgements() {
+func (a *acknowledger) sendAcknowledgements(batchInterval time.Duration) {
 	for _, s := range a.unacknowledged {
 		// The refusal is checked here, after the flush: a seal may have arrived during it.
 		if s.acknowledgementDue = false; s.refusal != 0 {
@@ -325,7 +325,7 @@ func (a *acknowledger) sendAcknowledgements() {
 		}
 		message := a.acknowledgements[s.writer]
 		if message == nil {
-			message = new(protocol.Acknowledge)
+			message = &protocol.Acknowledge{BatchMilliseconds: uint8(batchInterval.Milliseconds())}
 			a.acknowledgements[s.writer] = message
 		}
 		first := max(s.acknowledged, s.tail-min(s.tail, maxAcknowledgedTails)) + 1

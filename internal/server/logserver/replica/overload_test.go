@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -83,11 +84,12 @@ func TestSavesCannotStarveReplication(t *testing.T) {
 	a.requireRecords(recovered, 3)
 }
 
-func TestOnlyALightLoadOfManyWritersIsBatched(t *testing.T) {
+func TestBatchIntervalFollowsTheWritersPeriod(t *testing.T) {
 	for name, test := range map[string]struct {
 		writerCount, rate, expectedFlushCount int
 	}{
-		"many writers": {100, 500, 125}, "few writers": {2, 500, 500}, "sparse load": {100, 50, 50}, "heavy load": {100, 12_500, 12_500},
+		"many writers": {100, 500, 125}, "few writers": {2, 500, 500}, "sparse load": {100, 50, 50},
+		"heavy load": {500, 12_500, 125}, "heavy load of fast writers": {20, 12_500, 12_500},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, a, _, _ := newTestShard(t, 1)
@@ -104,5 +106,26 @@ func TestOnlyALightLoadOfManyWritersIsBatched(t *testing.T) {
 			}
 			require.InEpsilon(t, test.expectedFlushCount, flushCount, 0.25)
 		})
+	}
+}
+
+func TestReplicasWithEqualClocksFlushTogether(t *testing.T) {
+	const writerCount, spacing = 100, 500 * time.Microsecond
+	for _, offset := range []time.Duration{0, 3 * time.Millisecond, time.Hour + 5*time.Millisecond} {
+		h, a, _, _ := newTestShard(t, 1)
+		a.ClockOffset = offset
+		h.openSegments(writerCount)
+		flushCount := 0
+		for index := range 4000 {
+			h.now, h.inFlight = h.now.Truncate(spacing)+spacing, nil
+			a.Tick(h.now)
+			a.sendRecord(h.segments[index%writerCount], makeRecord(uint64(index/writerCount+1), 10))
+			previousBytes := a.admission.unflushedBytes
+			if a.flush(); index >= 2000 && a.admission.unflushedBytes != previousBytes {
+				flushCount++
+				require.Zero(t, (h.now+offset)%round.MaxBatchInterval, "offset %v", offset)
+			}
+		}
+		require.Equal(t, 125, flushCount)
 	}
 }
