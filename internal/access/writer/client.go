@@ -31,6 +31,8 @@ type Config struct {
 	UsesRelays bool
 	// Gateway is the node that runs the client, or 0.
 	Gateway cluster.NodeID
+	// Affinity is passed to protocol.OpenSegment.
+	Affinity uint64
 	// LogWindow and ClientWindow default to DefaultLogWindow and DefaultClientWindow.
 	LogWindow, ClientWindow Window
 	// The remaining fields are for simulations, in which every positive value is correct. 0 selects the default.

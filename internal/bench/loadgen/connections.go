@@ -131,7 +131,7 @@ func (c *connections) openHTTPConnection(options connectionOptions) *httpConnect
 	case options.isShared:
 		opened.transport, opened.closeTransport = c.sharedHTTP, func() {}
 	case options.isSerial:
-		transport := &serialTransport{tlsConfig: c.gateways.tlsConfig}
+		transport := &serialTransport{dialServer: c.gateways.dial, tlsConfig: c.gateways.tlsConfig}
 		opened.transport, opened.closeTransport = transport, transport.close
 	default:
 		transport := c.gateways.newTransport()

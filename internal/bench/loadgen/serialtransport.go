@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"sync"
 
-	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 var requestBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -21,6 +21,7 @@ var requestBufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // at a time. http.Transport passes each request through two further goroutines, which takes CPU
 // from a cluster on the same machine (journal/save-path.md). It is not safe for concurrent use.
 type serialTransport struct {
+	dialServer transport.DialFunc
 	tlsConfig  *tls.Config // nil over plain HTTP
 	host       string
 	connection net.Conn
@@ -46,7 +47,7 @@ func (t *serialTransport) RoundTrip(request *http.Request) (*http.Response, erro
 func (t *serialTransport) dial(ctx context.Context, target *url.URL) error {
 	t.close()
 	address := net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme))
-	connection, err := new(tcpstats.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := t.dialServer(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func parseSockets(servers []string) (urls []*url.URL, sockets forwardProxies, _ 
 	sockets = forwardProxies{}
 	for index, server := range servers {
 		if path, isSocket := strings.CutPrefix(strings.TrimSpace(server), SocketPrefix); isSocket && path != "" {
-			urls = append(urls, &url.URL{Scheme: "http", Host: fmt.Sprint("local-proxy-", index+1)})
+			urls = append(urls, &url.URL{Scheme: "http", Host: fmt.Sprint("local-proxy:", index+1)})
 			sockets[getURLAddress(urls[len(urls)-1])] = &url.URL{Scheme: socketNetwork, Path: path}
 		}
 	}

@@ -22,6 +22,8 @@ type callerScenario struct {
 	// Small values force evictions and Overloaded.
 	maxCachedAgents int
 	logWindow       writer.Window
+	// hasProxy adds a local proxy to the gateways of the HTTP callers.
+	hasProxy bool
 }
 
 // addCallers gives half of the scenarios callers, several gateways, and faults that aim at those.
@@ -39,6 +41,9 @@ func (drawn *scenario) addCallers(s *simulation) {
 	}
 	drawn.counts.Gateways = 2 + s.random.IntN(2)
 	drawn.faults = append(drawn.faults, drawSubset(s, gatewayFaults)...)
+	if drawn.callers.hasProxy = drawn.callers.goCount == 1; drawn.callers.hasProxy {
+		drawn.faults = append(drawn.faults, proxyFaults...)
+	}
 }
 
 // caller is a program that saves as one agent, over HTTP or through a Go client. Several use
@@ -61,6 +66,10 @@ type caller struct {
 
 func (s *simulation) startCallers() {
 	settings := s.scenario.callers
+	if settings.hasProxy {
+		s.proxy = s.addProcess("proxy", proxyAddress, clientRole, newCoordinator)
+		s.proxy.start()
+	}
 	for index := range settings.httpCount + settings.goCount {
 		c := &caller{simulation: s, agent: fmt.Sprint("caller-", index%settings.agentCount), gatewayIndex: index}
 		if index >= settings.httpCount {
@@ -133,8 +142,14 @@ func (c *caller) sendAttempt(call coordinator.Call, attached *save, onResponse f
 	if s.drawChance(s.scenario.callers.switchRate) {
 		c.gatewayIndex++
 	}
-	gateways := s.newestView.ListNodes(cluster.Gateway)
-	getGateway := func() *process { return s.getNode(gateways[c.gatewayIndex%len(gateways)]) }
+	var gateways []*process
+	for _, id := range s.newestView.ListNodes(cluster.Gateway) {
+		gateways = append(gateways, s.getNode(id))
+	}
+	if s.proxy != nil {
+		gateways = append(gateways, s.proxy)
+	}
+	getGateway := func() *process { return gateways[c.gatewayIndex%len(gateways)] }
 	// No timeout bounds a caller that draws a failed gateway repeatedly. The supplied clients move to the next.
 	if previous != nil && previous.gateway == s.failedNode && getGateway() == s.failedNode {
 		c.gatewayIndex++

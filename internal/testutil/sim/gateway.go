@@ -18,14 +18,14 @@ type coordinatorMachine struct {
 	process *process
 }
 
-// newCoordinator boots a gateway, or a Go client, whose address is that of no node.
+// newCoordinator boots a gateway, or a proxy or a Go client, whose address is that of no node.
 func newCoordinator(p *process) machine {
 	s := p.simulation
 	m := &coordinatorMachine{process: p}
 	config := p.newWriterConfig()
 	config.Gateway, config.LogWindow = p.address.GetNode(), s.scenario.callers.logWindow
 	m.Machine = coordinator.New(coordinator.Config{
-		Config: config, Connectivity: m, MaxCachedAgents: s.scenario.callers.maxCachedAgents,
+		Config: config, IsProxy: p == s.proxy, Connectivity: m, MaxCachedAgents: s.scenario.callers.maxCachedAgents,
 	})
 	return m
 }
@@ -33,6 +33,12 @@ func newCoordinator(p *process) machine {
 // Step delays or repeats the messages whose late arrival could overturn a response, far more often than the network does.
 func (m *coordinatorMachine) Step(now time.Duration, from protocol.Address, message protocol.Message) {
 	p, s := m.process, m.process.simulation
+	switch message.(type) {
+	case *protocol.ForwardSave, *protocol.QueryForward, *protocol.ProbeGateway, *protocol.WriterHint:
+		if from == proxyAddress {
+			s.fail("the proxy has sent %T, which needs a node's rights", message)
+		}
+	}
 	var delay time.Duration
 	switch message.(type) {
 	case *protocol.ForwardSave: // the longer delay outlasts the sender's timeout
@@ -83,6 +89,14 @@ var gatewayFaults = []fault{
 		return s.blockRoutes([]*process{s.drawGateway()}, s.listNodes(cluster.Gateway), false)
 	},
 	stopGateway, isolateGatewayWithLeader, degradeNetwork,
+}
+
+const proxyAddress = firstBrokenAddress - 1
+
+var proxyFaults = []fault{
+	func(s *simulation) func() { return crashProcesses(s.proxy) },
+	func(s *simulation) func() { return pause(s.proxy) },
+	func(s *simulation) func() { return partitionFromRoles(s.proxy) },
 }
 
 func (s *simulation) drawGateway() *process { return drawElement(s, s.listNodes(cluster.Gateway)) }

@@ -169,7 +169,7 @@ func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.O
 		if log.Last != nil && log.Last.GetCommitted().Last > message.End {
 			recordBytes = 0 // the writer has only missed that record's acknowledgements
 		}
-		chosen, isPlaced := o.Placer.choosePlacement(o.Placer.filterAvoidList(message.Avoid, log.Last), recordBytes)
+		chosen, isPlaced := o.Placer.chooseWithAffinity(message.Affinity, o.Placer.filterAvoidList(message.Avoid, log.Last), recordBytes)
 		if !isPlaced {
 			o.sendLogState(from, request, o.Placer.describeMissingPlacement(recordBytes))
 			return

@@ -42,21 +42,33 @@ func (p *Placer) choosePlacement(avoided []cluster.NodeID, recordBytes uint64) (
 		return best, false
 	}
 	for _, shard := range p.State.View.Shards {
-		candidate := placement{shard: shard.ID, load: p.weights.weighCount(shard.ID, p.State.OpenCounts[shard.ID]+p.placedCounts[shard.ID])}
+		candidate := placement{shard: shard.ID, load: p.computeLoad(shard.ID)}
 		if best.trustedCount == cluster.ReplicaCount && candidate.load >= best.load {
 			continue
 		}
-		if !p.fillReplicas(&candidate, shard, recordBytes) {
+		if !p.rateCandidate(&candidate, shard, avoided, recordBytes) {
 			continue
 		}
-		withoutSpace := slices.DeleteFunc(shard.Members[:], func(id cluster.NodeID) bool { return p.Peers.GetPeer(id).HasSpaceFor(recordBytes) })
-		candidate.trustedCount = p.countTrustedReplicas(&candidate.replicas, append(withoutSpace, avoided...))
 		if !found || candidate.trustedCount > best.trustedCount ||
 			candidate.trustedCount == best.trustedCount && candidate.load < best.load {
 			best, found = candidate, true
 		}
 	}
 	return best, found
+}
+
+func (p *Placer) computeLoad(shard cluster.ShardID) int {
+	return p.weights.weighCount(shard, p.State.OpenCounts[shard]+p.placedCounts[shard])
+}
+
+// rateCandidate is fillReplicas, and also sets trustedCount.
+func (p *Placer) rateCandidate(candidate *placement, shard cluster.Shard, avoided []cluster.NodeID, recordBytes uint64) bool {
+	if !p.fillReplicas(candidate, shard, recordBytes) {
+		return false
+	}
+	withoutSpace := slices.DeleteFunc(shard.Members[:], func(id cluster.NodeID) bool { return p.Peers.GetPeer(id).HasSpaceFor(recordBytes) })
+	candidate.trustedCount = p.countTrustedReplicas(&candidate.replicas, append(withoutSpace, avoided...))
+	return true
 }
 
 // fillReplicas reports whether the shard can take a segment. It waits for a
