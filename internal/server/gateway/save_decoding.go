@@ -83,24 +83,19 @@ func readQuoted(decoder *jsontext.Decoder) ([]byte, error) {
 	return value, nil
 }
 
-// jsonContent is a jsonBytes that takes its memory from the start of buffer, if that is large enough.
+// jsonContent is a jsonBytes whose value may be among the contents of an outline.
 type jsonContent struct {
-	text   jsonBytes
-	buffer []byte
+	text      jsonBytes
+	extracted map[int64][]byte
 }
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
 func (c *jsonContent) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
-	quoted, err := readQuoted(decoder)
-	if quoted == nil {
-		return err
+	err := c.text.UnmarshalJSONFrom(decoder)
+	if text, isExtracted := c.extracted[decoder.InputOffset()]; isExtracted {
+		c.text = text
 	}
-	if cap(c.buffer) < len(quoted) {
-		c.buffer = make([]byte, len(quoted))
-	}
-	length := unquoteValidString(c.buffer[:len(quoted)], quoted)
-	c.text, c.buffer = c.buffer[:length:length], c.buffer[length:length]
-	return nil
+	return err
 }
 
 // jsonBase64 is a decoded base64 string, in either alphabet, with or without padding.
@@ -133,14 +128,14 @@ func (b *jsonBase64) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 
 func unquoteToNewSlice(quoted []byte) []byte {
 	output := make([]byte, len(quoted))
-	return output[:unquoteValidString(output, quoted)]
+	length, _ := unquoteString(output, quoted)
+	return output[:length]
 }
 
 // jsonFiles converts each element as it is read, so that an excessive count is refused early.
 type jsonFiles struct {
-	files []save.File
-	// buffer is for the content of the files.
-	buffer []byte
+	files     []save.File
+	extracted map[int64][]byte
 }
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom.
@@ -151,7 +146,7 @@ func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		return errors.New("expected an array")
 	}
 	for pathBytes := 0; decoder.PeekKind() != ']'; {
-		form := jsonFile{Content: jsonContent{buffer: f.buffer}}
+		form := jsonFile{Content: jsonContent{extracted: f.extracted}}
 		if err := json.UnmarshalDecode(decoder, &form); err != nil {
 			return err
 		}
@@ -166,7 +161,7 @@ func (f *jsonFiles) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err := change.CheckLimit("total path length in bytes", pathBytes, change.MaxTotalPathBytes); err != nil {
 			return err
 		}
-		f.files, f.buffer = append(f.files, file), form.Content.buffer
+		f.files = append(f.files, file)
 	}
 	_, err := decoder.ReadToken()
 	return err
@@ -217,8 +212,18 @@ func (f *jsonFile) decodeFile() (file save.File, err error) {
 
 // decodeChange parses the body of a save. The result does not alias body, but may use the capacity of buffer.
 func decodeChange(body, buffer []byte) (epoch uint64, request save.Request, err error) {
-	form := jsonChange{Files: jsonFiles{buffer: buffer}}
-	if err := decodeStrictJSON(body, &form); err != nil {
+	// The decoder's offsets do not count a byte order mark.
+	if extracted, isValid := extractContents(body, buffer); isValid && !bytes.HasPrefix(body, byteOrderMark) {
+		if epoch, request, err = decodeOutline(extracted); err == nil {
+			return epoch, request, nil
+		}
+	}
+	return decodeOutline(outline{text: body}) // its errors have the offsets of body
+}
+
+func decodeOutline(body outline) (epoch uint64, request save.Request, err error) {
+	form := jsonChange{Files: jsonFiles{extracted: body.contents}}
+	if err := decodeStrictJSON(body.text, &form); err != nil {
 		return 0, request, err
 	}
 	message, err := selectBytes("message", form.Message, form.MessageBase64)

@@ -141,12 +141,37 @@ func BenchmarkDecodeChange(b *testing.B) {
 	})
 }
 
-func FuzzUnquoteValidString(f *testing.F) {
-	f.Add([]byte(`"12345678\n1234567\\\"]\/\b\f\r\té\u00E9\u0000\ud83d\ude00123456789"`))
+func FuzzUnquoteString(f *testing.F) {
+	for _, text := range []string{
+		`"12345678\n1234567\\\"]\/\b\f\r\té\u00E9\u0000\ud83d\ude00123456789"`, `"\ud83d\u0041"`, `"\ude00"`, `"\u12"`, `"\x"`, `"1\`, `" !#"`,
+		"\"12345\x1f678\"", "\"12345\xc3678\"", "\"\xff\"", "\"\x7f\u00a2\u00dc\ufffd12345678\"",
+	} {
+		f.Add([]byte(text))
+	}
 	f.Fuzz(func(t *testing.T, quoted []byte) {
-		if expected, err := jsontext.AppendUnquote(nil, quoted); err == nil {
-			output := make([]byte, len(quoted))
-			require.Equal(t, string(expected), string(output[:unquoteValidString(output, quoted)]))
+		if !bytes.HasPrefix(quoted, []byte(`"`)) {
+			return
 		}
+		output := make([]byte, len(quoted))
+		length, quotedLength := unquoteString(output, quoted)
+		expected, err := jsontext.AppendUnquote(nil, quoted)
+		if require.Equal(t, err == nil, quotedLength == len(quoted), "%v", err); err == nil {
+			require.Equal(t, string(expected), string(output[:length]))
+		}
+	})
+}
+
+func FuzzExtractingContentsChangesNoResult(f *testing.F) {
+	f.Add([]byte(validSaveBody))
+	f.Add([]byte(validSaveBody[len(byteOrderMark):]))
+	f.Add([]byte(`{"message":"content","epoch":1,"files":[{"op":"put","path":"a\"content","content" : "content","base_version":0},` +
+		`{"op":"put","path":"content","c\u006fntent":"","base_version":0},{"content":"","op":"put","path":"b","base_version":0}]}`))
+	for body := range malformedSaveBodies {
+		f.Add([]byte(body))
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		epoch, request, err := decodeChange(body, make([]byte, 16))
+		expectedEpoch, expectedRequest, expectedError := decodeOutline(outline{text: body})
+		require.Equal(t, []any{expectedEpoch, expectedRequest, expectedError}, []any{epoch, request, err})
 	})
 }
