@@ -8,6 +8,8 @@
 
 **Fix.** A follow's socket waits at least 3 s for a line, the grace that a response's headers already have.
 
-**Cost.** With a timeout under 3 s, a follow notices a silent gateway only after 3 s. If its connection ends later than `timeout` after the last line, it still fails without a retry.
+**Cost.** With a timeout under 3 s, a follow notices a silent gateway only after 3 s.
+
+**A second form.** A connection that ended later than `timeout` after the last line failed without a retry. The timeout now omits up to 3 s of silence after a line.
 
 **Test.** `test_follow_with_a_short_timeout_waits_for_the_next_progress_line`.

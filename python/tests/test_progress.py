@@ -59,3 +59,16 @@ class ProgressTest(unittest.TestCase):
         with cutlog.Client(start_gateway(self, respond), timeout=0.1) as client:
             self.assertEqual(list(client.list_history(1, 1, follow=True)), [])
         self.assertEqual(len(request_paths), 1)
+
+    def test_follow_with_a_short_timeout_retries_after_a_failure_between_two_lines(self) -> None:
+        request_paths: list[str] = []
+
+        def respond(handler: BaseHTTPRequestHandler) -> None:
+            request_paths.append(handler.path)
+            send_response(handler, 200, f'{{"progress":{len(request_paths) - 1}}}\n', **{"Content-Length": "100"})
+            time.sleep(0.5)
+            handler.close_connection = True
+
+        with cutlog.Client(start_gateway(self, respond), timeout=0.4) as client:
+            self.assertEqual(list(client.list_history(1, 1, follow=True)), [])
+        self.assertEqual(len(request_paths), 2)

@@ -120,6 +120,17 @@ func TestLogMovesBetweenProxiesAndGateways(t *testing.T) {
 	local.requireResponse("GET", "/v1/head", "", http.StatusOK, `"position":4`)
 }
 
+func TestSearchNeedsADirectoryAsItsPrefix(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	c.Run("put", "src/a")
+	for _, server := range []httpClient{newProxyClient(t, c.StartProxy("")), {t: t, transport: http.DefaultTransport, server: c.Servers[0]}} {
+		server.requireResponse("GET", "/v1/search?pattern=x&prefix=src", "", http.StatusOK, `{"end":true}`)
+		server.requireResponse("GET", "/v1/search?pattern=x&prefix=src/a", "", http.StatusNotFound, "there is no directory")
+		server.requireResponse("GET", "/v1/search?pattern=x&prefix=sr", "", http.StatusNotFound, "there is no directory")
+	}
+}
+
 func TestClientsHaveTheRightsOfTheProxysToken(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, "--tls")
