@@ -65,9 +65,10 @@ func extractContents(body, buffer []byte) (extracted outline, isValid bool) {
 // measureString returns the length, with its quotes, of the string at the start of text, or that of text if the string has no end.
 func measureString(text []byte) int {
 	for offset := 1; offset < min(len(text), maxOutlineBytes); offset++ {
-		if text[offset] == '"' {
+		switch text[offset] {
+		case '"':
 			return offset + 1
-		} else if text[offset] == '\\' {
+		case '\\':
 			offset++
 		}
 	}
