@@ -35,8 +35,8 @@ func newNodeAddCommand() *cobra.Command {
 	command.Flags().StringVar((*string)(&added.Role), "role", "", "logserver, aggregator, sequencer, resolver, indexer or gateway")
 	command.Flags().StringVar(&added.Address, "address", "", "the node's `host:port`")
 	command.Flags().StringVar(&added.Host, "host", "", "the node's `machine` (default: the host of --address; under cutlog dev, NAME)")
-	command.Flags().StringVar(&added.Zone, "zone", "", "the machine's `zone`")
-	command.Flags().BoolVar(&added.Spare, "spare", false, "add a sequencer that votes only once it replaces another")
+	command.Flags().StringVar(&added.Zone, "zone", "", "the machine's `zone` (default: that of its other nodes)")
+	command.Flags().BoolVar(&added.Spare, "spare", false, "add a node that has no duty until it replaces another")
 	cobra.CheckErr(cmp.Or(command.MarkFlagRequired("role"), command.MarkFlagRequired("address")))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		added.Name = arguments[0]
@@ -80,7 +80,7 @@ func describeAddedNode(added cluster.Node) string {
 
 func newNodeAddShardCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "add-shard NAME NAME NAME", Short: "Form a new shard of three spare log servers on distinct hosts",
+		Use: "add-shard NAME NAME NAME", Short: "Form a new shard of three spare log servers on distinct hosts, and in distinct zones",
 		Args: cobra.ExactArgs(cluster.ReplicaCount),
 	}
 	flags := addClientFlags(command)

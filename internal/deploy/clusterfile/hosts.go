@@ -2,6 +2,7 @@ package clusterfile
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -33,6 +34,10 @@ func ParseHosts(source string, data []byte) ([]Host, error) {
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", source, index+1, err)
+		}
+		// A zone has one spelling, so that Place can compare strings.
+		if earlier := slices.IndexFunc(hosts, func(other Host) bool { return cluster.IsSameZone(other.Zone, host.Zone) }); earlier >= 0 {
+			host.Zone = hosts[earlier].Zone
 		}
 		hosts, firstLines[key] = append(hosts, host), index+1
 	}

@@ -17,10 +17,14 @@ const maxNodesPerRole = 10_000
 // Counts are the numbers of nodes in a new cluster.
 type Counts struct {
 	// LogServers form shards of three; the remainder become spares.
-	LogServers, SpareLogServers int
-	Sequencers, SpareSequencers int
-	Aggregators, Resolvers      int
-	Indexers, Gateways          int
+	LogServers, SpareLogServers   int
+	Sequencers, SpareSequencers   int
+	Aggregators, SpareAggregators int
+	Resolvers, SpareResolvers     int
+	Indexers, SpareIndexers       int
+	Gateways                      int
+	// Zones, unless it is 0, is the number of zones over which Plan spreads each role. Place replaces them.
+	Zones int
 }
 
 // Plan returns a new cluster whose nodes have no host or address yet.
@@ -32,14 +36,17 @@ func Plan(counts Counts) (*File, error) {
 	}{
 		{cluster.Gateway, counts.Gateways, 0, 1},
 		{cluster.Sequencer, counts.Sequencers, counts.SpareSequencers, 1},
-		{cluster.Indexer, counts.Indexers, 0, 1},
-		{cluster.Resolver, counts.Resolvers, 0, 0},
-		{cluster.Aggregator, counts.Aggregators, 0, 0},
+		{cluster.Indexer, counts.Indexers, counts.SpareIndexers, 1},
+		{cluster.Resolver, counts.Resolvers, counts.SpareResolvers, 0},
+		{cluster.Aggregator, counts.Aggregators, counts.SpareAggregators, 0},
 		{cluster.LogServer, counts.LogServers, counts.SpareLogServers, cluster.ReplicaCount},
 	} {
 		if plan.count < plan.minCount || plan.count > maxNodesPerRole || plan.spareCount < 0 || plan.spareCount > maxNodesPerRole {
 			return nil, fmt.Errorf("role %s has %d nodes and %d spares, expected %d to %d nodes",
 				plan.role, plan.count, plan.spareCount, plan.minCount, maxNodesPerRole)
+		}
+		if plan.count == 0 && plan.spareCount > 0 {
+			return nil, fmt.Errorf("role %s has %d spares, but no node that they could replace", plan.role, plan.spareCount)
 		}
 		for index := range plan.count + plan.spareCount {
 			node := Node{
@@ -49,6 +56,9 @@ func Plan(counts Counts) (*File, error) {
 				if node.Spare = index >= plan.count-plan.count%cluster.ReplicaCount; !node.Spare {
 					node.Shard = cluster.ShardID(index/cluster.ReplicaCount + 1)
 				}
+			}
+			if counts.Zones > 0 {
+				node.Zone = strconv.Itoa(index%counts.Zones + 1)
 			}
 			file.Nodes = append(file.Nodes, node)
 		}
@@ -88,4 +98,17 @@ func (f *File) Place(hosts []Host, basePort int) error {
 		zoneCounts[groupInDomain{group, host.Zone}]++
 	}
 	return nil
+}
+
+// CheckZones refuses a new cluster of three or more zones that could not lose one. With two zones that is normal, so it returns a warning.
+func (f *File) CheckZones() (warning string, _ error) {
+	view := f.GetView()
+	descriptions := view.DescribeCriticalZones()
+	switch zoneCount := view.CountZones(); {
+	case len(descriptions) == 0 || zoneCount < 2:
+		return "", nil
+	case zoneCount < cluster.MinZoneCount:
+		return fmt.Sprintf("%s; only a cluster with %d zones tolerates the loss of any one", descriptions[0], cluster.MinZoneCount), nil
+	}
+	return "", fmt.Errorf("%s; let hosts of more zones accept that role, and use an odd number of sequencers", descriptions[0])
 }

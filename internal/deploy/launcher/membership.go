@@ -42,7 +42,7 @@ func recordMembership(clusterFilePath string, file *clusterfile.File, view *clus
 		shard, _ := view.FindShardOf(member.ID)
 		current.Nodes = append(current.Nodes, clusterfile.Node{
 			ID: member.ID, Name: member.Name, Role: member.Role, Address: member.Address, Host: member.Host, Zone: member.Zone,
-			Shard: shard.ID, Spare: member.Spare && member.Role != cluster.Resolver,
+			Shard: shard.ID, Spare: view.IsReserve(member),
 		})
 	}
 	if !slices.ContainsFunc(file.Nodes, func(member clusterfile.Node) bool {

@@ -54,7 +54,8 @@ func (g *Group) Remove(id NodeID) {
 	g.Members, g.Joining = deleteNode(g.Members, id), deleteNode(g.Joining, id)
 }
 
-func (g *Group) add(id NodeID) {
+// Add makes an indexer a member if the group owns no slot, and otherwise joining.
+func (g *Group) Add(id NodeID) {
 	if g.Slots.IsEmpty() {
 		g.Members = append(g.Members, id)
 	} else {

@@ -18,10 +18,11 @@ type LeaveRule func(indexer NodeID, wasMember bool, remainder Group) bool
 // AllowLeaving is the LeaveRule that refuses nothing.
 func AllowLeaving(NodeID, bool, Group) bool { return true }
 
-// groupPlanner edits a copy of a view's groups. A group is redundant if its indexers that are not draining have MinGroupHostCount hosts.
+// groupPlanner edits a copy of a view's groups. A group is redundant if its indexers that are not draining span two failure domains.
 // No step makes a redundant group lose that property, so repeated planning reaches a fixed point.
 type groupPlanner struct {
 	view     *View
+	domains  FailureDomains
 	groups   []Group
 	mayLeave LeaveRule
 	// unassigned has the indexers that are in no group, and not draining.
@@ -31,9 +32,9 @@ type groupPlanner struct {
 // PlanGroups returns the next step from v.Groups toward as many full groups as the indexers allow, with equal shares of the slots.
 // It changes no slot's owner, and gives no member to a group that owns slots: those steps need proofs.
 func (v *View) PlanGroups(mayLeave LeaveRule) []Group {
-	p := &groupPlanner{view: v, groups: cloneGroups(v.Groups), mayLeave: mayLeave}
+	p := &groupPlanner{view: v, domains: v.GetIndexerDomains(), groups: cloneGroups(v.Groups), mayLeave: mayLeave}
 	p.pruneGroups()
-	p.unassigned = slices.DeleteFunc(v.ListNodes(Indexer), func(id NodeID) bool {
+	p.unassigned = slices.DeleteFunc(v.ListActiveNodes(Indexer), func(id NodeID) bool {
 		return v.IsDraining(id) || slices.ContainsFunc(p.groups, func(group Group) bool { return group.Contains(id) })
 	})
 	p.repairGroups()
@@ -59,7 +60,7 @@ func (p *groupPlanner) listRemaining(group Group) []NodeID {
 }
 
 func (p *groupPlanner) isRedundant(group Group) bool {
-	return len(p.view.ListHosts(p.listRemaining(group))) >= MinGroupHostCount
+	return p.domains.AreRedundant(p.listRemaining(group))
 }
 
 // pruneGroups keeps a draining indexer only while it serves slots.
@@ -82,7 +83,7 @@ func (p *groupPlanner) repairGroups() {
 			if taken == 0 {
 				break
 			}
-			p.groups[index].add(taken)
+			p.groups[index].Add(taken)
 		}
 	}
 }
@@ -123,7 +124,7 @@ func (p *groupPlanner) appendGroup(members ...NodeID) {
 	p.groups = append(p.groups, Group{ID: id, Members: members})
 }
 
-// takeIndexer returns an indexer on another host than those of peers, or 0.
+// takeIndexer returns an indexer that chooseIndexer accepts, or 0.
 // It is unassigned, or leaves a group that stays redundant and keeps minSize indexers.
 func (p *groupPlanner) takeIndexer(peers []NodeID, minSize int) NodeID {
 	if chosen := p.chooseIndexer(p.unassigned, peers); chosen != 0 {
@@ -150,21 +151,25 @@ func (p *groupPlanner) takeIndexer(peers []NodeID, minSize int) NodeID {
 	return chosen
 }
 
-// chooseIndexer prefers the host with the most candidates, which leaves the most pairs, and then a zone that no peer is in.
+// chooseIndexer returns a candidate on another host than peers, and in another domain if they share one.
+// It prefers a new domain, then the one with the most candidates, which leaves the most pairs, and then a new zone.
 func (p *groupPlanner) chooseIndexer(candidates, peers []NodeID) (chosen NodeID) {
-	peerHosts, peerZones, hostCounts := p.view.ListHosts(peers), map[string]int{}, map[string]int{}
-	for _, id := range peers {
-		peer, _ := p.view.FindNode(id)
-		peerZones[peer.Zone] = 1
+	peerHosts, peerDomains, candidateCounts := p.view.ListHosts(peers), p.domains.listDomains(peers), map[failureDomain]int{}
+	for _, id := range candidates {
+		candidateCounts[p.domains.getDomain(id)]++
 	}
+	var bestRank []int
 	for _, id := range candidates {
 		candidate, _ := p.view.FindNode(id)
-		hostCounts[candidate.Host]++
-	}
-	bestRank := 0
-	for _, id := range candidates {
-		candidate, _ := p.view.FindNode(id)
-		if rank := 2*hostCounts[candidate.Host] - peerZones[candidate.Zone]; rank > bestRank && !slices.Contains(peerHosts, candidate.Host) {
+		domain, sharedCount := p.domains.getDomain(id), 0
+		if slices.Contains(peerDomains, domain) {
+			sharedCount = 1
+		}
+		if slices.Contains(peerHosts, candidate.Host) || sharedCount > 0 && len(peerDomains) == 1 {
+			continue
+		}
+		rank := []int{-sharedCount, candidateCounts[domain], -len(p.view.ListNodesInZone(peers, candidate.Zone))}
+		if slices.Compare(rank, bestRank) > 0 {
 			chosen, bestRank = id, rank
 		}
 	}
@@ -196,7 +201,7 @@ func (p *groupPlanner) assignRemainder() {
 	for _, id := range p.unassigned {
 		slices.MinFunc(p.listReceivers(), func(a, b *Group) int {
 			return cmp.Compare(len(p.listRemaining(*a)), len(p.listRemaining(*b)))
-		}).add(id)
+		}).Add(id)
 	}
 }
 

@@ -132,12 +132,18 @@ func (h *ViewHolder) storeView(view *View) {
 	h.changed = make(chan struct{})
 }
 
-// overrideAddresses returns a copy of view with the addresses of overrides.
+// overrideAddresses returns a copy of view with the addresses of overrides. A node that has rejoined keeps that of its name.
 func overrideAddresses(view *View, overrides []Node) *View {
 	view = view.Clone()
+	addresses := map[string]string{}
 	for _, override := range overrides {
-		if index, found := view.findNodeIndex(override.ID); found && view.Nodes[index].Name == override.Name {
-			view.Nodes[index].Address = override.Address
+		if listed, found := view.FindNode(override.ID); found && listed.Name == override.Name {
+			addresses[override.Name] = override.Address
+		}
+	}
+	for index := range view.Nodes {
+		if address, found := addresses[view.Nodes[index].Name]; found {
+			view.Nodes[index].Address = address
 		}
 	}
 	return view

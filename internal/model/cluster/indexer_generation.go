@@ -1,12 +1,12 @@
 package cluster
 
-// ComputeIndexerGeneration returns a number that grows whenever an indexer is added or removed.
+// ComputeIndexerGeneration returns a number that grows whenever an indexer is added, promoted or removed.
 func (v *View) ComputeIndexerGeneration() (generation uint32) {
 	for index := range v.Nodes {
-		if node := &v.Nodes[index]; node.Role == Indexer {
-			if generation++; node.Removed {
-				generation++
-			}
+		if node := &v.Nodes[index]; node.Role == Indexer && node.Removed {
+			generation += 2
+		} else if node.Role == Indexer && !node.Spare {
+			generation++
 		}
 	}
 	return generation

@@ -23,27 +23,27 @@ func (v *View) ListResolvers() []NodeID {
 // ListRegularResolvers returns the resolver nodes that are not spares and, unless one of them
 // remains, some indexers. A draining node is listed but not counted, so its successor starts at once.
 func (v *View) ListRegularResolvers() []NodeID {
-	resolvers := v.listActiveNodes(Resolver)
+	resolvers := v.ListActiveNodes(Resolver)
 	if slices.ContainsFunc(resolvers, func(id NodeID) bool { return !v.IsDraining(id) }) {
 		return resolvers
 	}
 	return append(resolvers, v.listEmbeddedResolvers()...)
 }
 
-// listEmbeddedResolvers returns the first three indexers. If those share a host or a group, it adds the first one outside it.
+// listEmbeddedResolvers returns the first three indexers. If those share a failure domain or a group, it adds the first one outside it.
 func (v *View) listEmbeddedResolvers() (resolvers []NodeID) {
-	groups, remainingCount := v.ListGroups(), 0
-	hosts, groupIndexes := map[string]bool{}, map[int]bool{}
-	for _, id := range v.ListNodes(Indexer) {
-		node, _ := v.FindNode(id)
+	groups, indexerDomains, remainingCount := v.ListGroups(), v.GetIndexerDomains(), 0
+	domains, groupIndexes := map[failureDomain]bool{}, map[int]bool{}
+	for _, id := range v.ListActiveNodes(Indexer) {
+		domain := indexerDomains.getDomain(id)
 		groupIndex := slices.IndexFunc(groups, func(group Group) bool { return group.Contains(id) })
-		addsDomain := len(hosts) == 1 && !hosts[node.Host] || len(groupIndexes) == 1 && groupIndex >= 0 && !groupIndexes[groupIndex]
+		addsDomain := len(domains) == 1 && !domains[domain] || len(groupIndexes) == 1 && groupIndex >= 0 && !groupIndexes[groupIndex]
 		if remainingCount >= embeddedResolverCount && !addsDomain {
 			continue
 		}
 		if resolvers = append(resolvers, id); !v.IsDraining(id) {
 			remainingCount++
-			hosts[node.Host], groupIndexes[groupIndex] = true, true
+			domains[domain], groupIndexes[groupIndex] = true, true
 		}
 	}
 	return resolvers
@@ -52,7 +52,7 @@ func (v *View) listEmbeddedResolvers() (resolvers []NodeID) {
 // GetHistoryResolver returns the resolver that serves the history and, while others can, neither feeds
 // indexers nor requests cuts. It returns 0 in a cluster with too few resolver nodes.
 func (v *View) GetHistoryResolver() NodeID {
-	if resolvers := slices.DeleteFunc(v.listActiveNodes(Resolver), v.IsDraining); len(resolvers) > minFeedResolverCount {
+	if resolvers := slices.DeleteFunc(v.ListActiveNodes(Resolver), v.IsDraining); len(resolvers) > minFeedResolverCount {
 		return resolvers[len(resolvers)-1]
 	}
 	return 0

@@ -27,7 +27,7 @@ func listGroupStatuses(view *View) (statuses []GroupStatus) {
 // describeReadTier returns the problems of the groups and of the resolvers as a whole.
 func describeReadTier(view *View, observations map[NodeID]Observation) (problems []string) {
 	isHealthy := func(id NodeID) bool { return observations[id].Ready && !observations[id].IsDown }
-	indexers := view.ListNodes(Indexer)
+	indexers := view.ListActiveNodes(Indexer)
 	// An indexer that is not ready may still resolve.
 	mayResolve := func(id NodeID) bool {
 		return isHealthy(id) || slices.Contains(indexers, id) && !observations[id].IsDown

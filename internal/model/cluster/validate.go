@@ -43,8 +43,8 @@ func (n *Node) Validate() error {
 	if port, portError := strconv.ParseUint(portText, 10, 16); err != nil || portError != nil || port == 0 || ValidateHost(host) != nil {
 		return fmt.Errorf("address is %.300q, expected host:port", n.Address)
 	}
-	if n.Spare && n.Role != LogServer && n.Role != Sequencer {
-		return fmt.Errorf("spare is set for role %s; only a logserver or a sequencer can be a spare", n.Role)
+	if n.Spare && n.Role == Gateway {
+		return fmt.Errorf("spare is set for role %s, which has no spares: every gateway serves", n.Role)
 	}
 	return ValidateHost(n.Host)
 }

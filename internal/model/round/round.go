@@ -45,11 +45,11 @@ type Intervals struct {
 // ComputeIntervals gives a round the time that its busiest node needs for one message with each of its peers.
 // The stages before the cut take a fraction of that, unless their own receivers need more.
 func ComputeIntervals(view *cluster.View) Intervals {
-	aggregatorCount, reportCount := len(view.ListNodes(cluster.Aggregator)), len(view.Shards)*cluster.ReplicaCount
+	aggregatorCount, reportCount := len(view.ListActiveNodes(cluster.Aggregator)), len(view.Shards)*cluster.ReplicaCount
 	reportTime := messageSpacing * time.Duration(2*reportCount) / time.Duration(max(aggregatorCount, 2))
 	mergeTime := 2 * messageSpacing * time.Duration(aggregatorCount)
 	survivorCount := min(max(len(view.ListResolvers())-1, 1), maxCountedResolvers)
-	feedTime := 2 * messageSpacing * time.Duration(len(view.ListNodes(cluster.Indexer))) / time.Duration(survivorCount)
+	feedTime := 2 * messageSpacing * time.Duration(len(view.ListActiveNodes(cluster.Indexer))) / time.Duration(survivorCount)
 	length := min(max(reportTime, feedTime), maxCutInterval)
 	return Intervals{
 		Report: dropIfShort(max(length/2, reportTime)), Merge: dropIfShort(max(length/2, mergeTime)),
@@ -70,7 +70,7 @@ func (i Intervals) HasStandbys() bool { return i.Cut > 0 }
 
 // FindStandbyAggregator returns the aggregator that gets a shard's tails without their headers, or 0.
 func (i Intervals) FindStandbyAggregator(view *cluster.View, shard cluster.ShardID) cluster.NodeID {
-	if !i.HasStandbys() || len(view.ListNodes(cluster.Aggregator)) < 2 {
+	if !i.HasStandbys() || len(view.ListActiveNodes(cluster.Aggregator)) < 2 {
 		return 0
 	}
 	return view.ListAggregators(shard)[1]

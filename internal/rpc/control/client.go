@@ -174,6 +174,12 @@ func (c *Client) MarkNodesStopped(ctx context.Context, nodes []cluster.Node) err
 	return err
 }
 
+// RejoinNode gives a new ID to a replaced node, and records that its old one has stopped.
+func (c *Client) RejoinNode(ctx context.Context, replaced cluster.Node) error {
+	_, err := c.changeView(ctx, protocol.RejoinNode, protocol.ControlRequest{Nodes: []cluster.Node{replaced}})
+	return err
+}
+
 func (c *Client) changeView(
 	ctx context.Context, call protocol.Call[protocol.ControlRequest, cluster.View], request protocol.ControlRequest,
 ) (*cluster.View, error) {

@@ -29,7 +29,7 @@ type Target struct {
 
 // TargetRole returns the Target of a call that any node of role can serve.
 func TargetRole(role cluster.Role) Target {
-	return Target{ListNodes: func(view *cluster.View) []cluster.NodeID { return view.ListNodes(role) }}
+	return Target{ListNodes: func(view *cluster.View) []cluster.NodeID { return view.ListActiveNodes(role) }}
 }
 
 // Call sends an idempotent request to the nodes of target, with hedges and retries, until one

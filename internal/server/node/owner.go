@@ -19,7 +19,10 @@ import (
 
 // ownerNameFormat names an empty file after a node ID and a cluster ID. No damage
 // to a file's content can reach a name, and a full disk still has room for one.
-const ownerNameFormat = "node.owner-%d-%s"
+const (
+	ownerNameFormat = ownerNamePrefix + "%d-%s"
+	ownerNamePrefix = "node.owner-"
+)
 
 // owner identifies the node to which a data directory belongs.
 type owner struct {

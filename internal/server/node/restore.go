@@ -37,7 +37,7 @@ type StoppedDirectory struct {
 
 // IsNodeDirectory reports whether path has the owner's file or the state file of a node.
 func IsNodeDirectory(path string) bool {
-	owners, _ := fs.Glob(os.DirFS(path), "node.owner-*") // the pattern is valid
+	owners, _ := fs.Glob(os.DirFS(path), ownerNamePrefix+"*") // the pattern is valid
 	_, err := os.Lstat(filepath.Join(path, stateFileName))
 	return len(owners) > 0 || err == nil
 }

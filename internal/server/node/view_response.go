@@ -37,7 +37,7 @@ func (p *process) applyConnectedAddresses(view *cluster.View) (isChanged bool) {
 func (p *process) hideOriginalNodes(view *cluster.View) {
 	view.Nodes = slices.Clone(view.Nodes)
 	for index, member := range view.Nodes {
-		_, isListed := p.options.ClusterFile.FindNode(member.ID)
+		_, isListed := p.options.ClusterFile.FindNodeByName(member.Name)
 		if !isListed && member.ID != p.Self.ID && !p.heartbeats.hasReceivedFrom(member.ID) {
 			view.Nodes[index].Removed = true
 		}

@@ -74,7 +74,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			return groups
 		}),
 		indexers: m.newGroupProbe(1, func(view *cluster.View) [][]cluster.NodeID {
-			return slices.Collect(slices.Chunk(view.ListNodes(cluster.Indexer), 1))
+			return slices.Collect(slices.Chunk(view.ListActiveNodes(cluster.Indexer), 1))
 		}),
 		sequencerLeader: func(ctx context.Context) bool { return sequencers.FetchCommittedView(ctx) == nil },
 		everyGroup:      m.newEveryGroupProbe(),

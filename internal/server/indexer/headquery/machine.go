@@ -75,7 +75,7 @@ func (m *Machine) Tick(now time.Duration) {
 		m.leader = 0
 	} else {
 		m.started++
-		m.nextStart = now + intervalPerIndexer*time.Duration(len(view.ListNodes(cluster.Indexer)))
+		m.nextStart = now + intervalPerIndexer*time.Duration(len(view.ListActiveNodes(cluster.Indexer)))
 	}
 	recipients := []cluster.NodeID{m.leader}
 	if m.leader == 0 {

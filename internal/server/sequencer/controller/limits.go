@@ -35,6 +35,8 @@ const (
 	maxEvictedLogCount = 128
 	// maxArchivedLogCount evicted logs make a file of about 8 MiB.
 	maxArchivedLogCount = 1 << 18
+	// maxConcurrentMoves shards, and as many groups, are copied to spares at a time.
+	maxConcurrentMoves = 4
 	// DefaultCheckpointInterval separates the starts of two attempts. The loss of the whole cluster
 	// loses at most the saves of one interval and one attempt, so an attempt has 30 s before that reaches a minute.
 	DefaultCheckpointInterval = 20 * time.Second
@@ -50,6 +52,7 @@ type Limits struct {
 	SweptPerTick, AutomaticRecoveries, DeferredCount     int
 	TrimPositionPageCount, TrimmedRowCount, RetainedCuts int
 	IdleLogCount, EvictedLogCount, ArchivedLogCount      int
+	ConcurrentMoves                                      int
 	// LogCount limits the agent names of a history.
 	LogCount int
 	// JobTimeout is how long an upload runs before another node gets it too.
@@ -68,6 +71,7 @@ func (l *Limits) ApplyDefaults() {
 		EvictedLogCount:       cmp.Or(l.EvictedLogCount, maxEvictedLogCount),
 		ArchivedLogCount:      cmp.Or(l.ArchivedLogCount, maxArchivedLogCount),
 		LogCount:              cmp.Or(l.LogCount, protocol.MaxLogCount),
+		ConcurrentMoves:       cmp.Or(l.ConcurrentMoves, maxConcurrentMoves),
 		SweptPerTick:          cmp.Or(l.SweptPerTick, maxSweptPerTick),
 		AutomaticRecoveries:   cmp.Or(l.AutomaticRecoveries, maxAutomaticRecoveries),
 		DeferredCount:         cmp.Or(l.DeferredCount, maxDeferredCount),

@@ -88,8 +88,8 @@ type Peer struct {
 	// FailureCause is from the node's last protocol.FailureReport. It is dropped when the node is healthy again.
 	FailureCause string
 	duplicateState
-	// DiskUnusableSince is valid while health.DiskUnusable is set.
-	DiskUnusableSince time.Duration
+	// DiskUnusableSince is valid while Health.DiskUnusable is set, and DiskFullSince while Health.DiskNearlyFull is.
+	DiskUnusableSince, DiskFullSince time.Duration
 	// CompleteUntil is the time until which a log server counts as holding all of its shard's records.
 	CompleteUntil time.Duration
 	// joinVersion is the view that made a log server a shard member. What it
@@ -125,6 +125,9 @@ func (t *Tracker) RecordHeartbeat(from cluster.NodeID, heartbeat *protocol.Heart
 	}
 	if !sender.Health.DiskUnusable {
 		sender.DiskUnusableSince = now
+	}
+	if !sender.Health.DiskNearlyFull {
+		sender.DiskFullSince = now
 	}
 	sender.Boot, sender.Health, sender.LastSeen, sender.IsDisconnected = heartbeat.Boot, heartbeat.Health, now, false
 	sender.ViewVersion, sender.IsUnacknowledged = heartbeat.ViewVersion, heartbeat.UnacknowledgedCount >= protocol.MaxUnacknowledgedCount
@@ -173,6 +176,9 @@ func (t *Tracker) Tick(view *cluster.View, head uint64) {
 		t.oldPosition, t.sampledPosition, t.sampledAt = t.sampledPosition, head, now
 	}
 }
+
+// GetUptime returns the length of the last run of healthy heartbeats of one boot.
+func (p *Peer) GetUptime() time.Duration { return p.LastSeen - p.healthySince }
 
 // IsSilent reports whether the last heartbeat is older than the scaled baseTimeout.
 func (p *Peer) IsSilent(now, baseTimeout time.Duration) bool {

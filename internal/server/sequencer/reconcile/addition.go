@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -29,21 +31,22 @@ func AddNodes(view, localView *cluster.View, nodes []cluster.Node, shardMembers 
 	if len(nodes) == 0 && len(shardMembers) == 0 {
 		return newRefusal("the request names no node to add")
 	}
-	if count := len(view.Nodes) + len(nodes); count > maxNodeCount {
-		return apierror.New(apierror.LimitExceeded, "the cluster would have %d nodes, removed ones included; the limit is %d",
-			count, maxNodeCount)
+	if err := checkNodeCount(len(view.Nodes) + len(nodes)); err != nil {
+		return err
 	}
 	for _, node := range nodes {
 		if err := checkNewNode(view, localView, node); err != nil {
 			return err
 		}
-		// A host has one spelling in the view, so that placement can compare strings.
-		if index := slices.IndexFunc(view.Nodes, func(other cluster.Node) bool { return cluster.IsSameHost(other.Host, node.Host) }); index >= 0 {
-			node.Host = view.Nodes[index].Host
+		if err := resolveDomains(view, &node); err != nil {
+			return err
 		}
-		node.ID, node.Removed = view.Nodes[len(view.Nodes)-1].ID+1, false
-		node.Spare = node.Spare || node.Role == cluster.LogServer || node.Role == cluster.Resolver
-		view.Nodes = append(view.Nodes, node)
+		// The address of a replaced node now belongs to this one.
+		view.Replacements = slices.DeleteFunc(view.Replacements, func(entry cluster.Replacement) bool {
+			replaced, _ := localView.FindNode(entry.Node)
+			return cluster.NormalizeAddress(replaced.Address) == cluster.NormalizeAddress(node.Address)
+		})
+		appendNode(view, node)
 		if err := checkVoterHost(view, node); err != nil {
 			return err
 		}
@@ -52,6 +55,62 @@ func AddNodes(view, localView *cluster.View, nodes []cluster.Node, shardMembers 
 		return nil
 	}
 	return addShard(view, shardMembers)
+}
+
+func checkNodeCount(count int) error {
+	if count > maxNodeCount {
+		return apierror.New(apierror.LimitExceeded, "the cluster would have %d nodes, removed ones included; the limit is %d",
+			count, maxNodeCount)
+	}
+	return nil
+}
+
+// appendNode gives node the next ID. Log servers and resolvers always begin as spares.
+func appendNode(view *cluster.View, node cluster.Node) {
+	node.ID, node.Removed = view.Nodes[len(view.Nodes)-1].ID+1, false
+	if node.Spare && node.Role == cluster.Resolver {
+		view.ReserveResolvers = append(view.ReserveResolvers, node.ID)
+	}
+	node.Spare = node.Spare || node.Role == cluster.LogServer || node.Role == cluster.Resolver
+	view.Nodes = append(view.Nodes, node)
+}
+
+// RejoinNodes adds each replaced one of nodes again, as a spare unless its duty is vacant. It ignores the others.
+func RejoinNodes(view *cluster.View, nodes []cluster.Node) error {
+	for _, requested := range nodes {
+		entry, isReplaced := view.FindReplacement(requested.ID)
+		if !isReplaced {
+			continue
+		}
+		if err := cmp.Or(view.MarkStopped([]cluster.Node{requested}), checkNodeCount(len(view.Nodes)+1)); err != nil {
+			return err
+		}
+		node, _ := view.FindNode(requested.ID)
+		node.Spare = !entry.IsVacant
+		view.DeleteReplacement(node.ID)
+		appendNode(view, node)
+	}
+	return nil
+}
+
+// resolveDomains gives node the spelling that its host and its zone have in view, and by default the zone of its host.
+func resolveDomains(view *cluster.View, node *cluster.Node) error {
+	node.Zone = strings.TrimSpace(node.Zone)
+	for _, other := range view.Nodes {
+		if cluster.IsSameZone(other.Zone, node.Zone) {
+			node.Zone = other.Zone
+		}
+		if !cluster.IsSameHost(other.Host, node.Host) {
+			continue
+		}
+		if node.Host = other.Host; other.Removed || other.Zone == "" {
+			continue
+		}
+		if node.Zone = cmp.Or(node.Zone, other.Zone); !cluster.IsSameZone(other.Zone, node.Zone) {
+			return newRefusal("zone is %q, but %s on host %s is in zone %q", node.Zone, other.Name, other.Host, other.Zone)
+		}
+	}
+	return nil
 }
 
 // checkVoterHost refuses added, a node of view, if ordering could come to depend on its host.
@@ -118,6 +177,14 @@ func addShard(view *cluster.View, names []string) error {
 		shard.Members[index] = node.ID
 	}
 	view.Shards = append(view.Shards, shard)
+	// Two zones tolerate no loss, but a shard in one of them would also lose its records.
+	for _, zone := range view.ListZones(shard.Members[:]) {
+		count, hasOtherZone := len(view.ListNodesInZone(shard.Members[:], zone)), len(view.ListZones(view.ListNodes(cluster.LogServer))) > 1
+		if count > 1 && view.CountZones() >= cluster.MinZoneCount || count == cluster.ReplicaCount && hasOtherZone {
+			return newRefusal("%d of %s are in zone %s, whose loss would stop the shard; choose spares in other zones",
+				count, strings.Join(names, ", "), zone)
+		}
+	}
 	return nil
 }
 

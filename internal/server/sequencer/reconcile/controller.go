@@ -2,7 +2,6 @@
 package reconcile
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -22,8 +21,6 @@ const (
 	MaxLeaderWarmup = 5 * time.Second
 )
 
-var errNoSpareSequencer = errors.New("no spare sequencer is ready on a suitable host; add one with `cutlog node add`")
-
 // RaftGroup is the part of consensus.Node that changes the voters.
 type RaftGroup interface {
 	GetStatus() consensus.Status
@@ -41,6 +38,7 @@ type Controller struct {
 	Planner    *RemovalPlanner
 	Drainer    *Drainer
 	Groups     *GroupReconciler
+	Repairer   *Repairer
 	Verifier   *RecordVerifier
 	resolvers  *resolverReconciler
 	readProofs *readProofs
@@ -54,6 +52,7 @@ func NewController(current *controller.Term, raft RaftGroup, revocations *Revoca
 	c.Proposer = &ViewProposer{Term: current, raft: raft, readProofs: c.readProofs}
 	c.Verifier = &RecordVerifier{Term: current}
 	c.Planner = &RemovalPlanner{Term: current, raft: raft, recoverer: recoverer, verifier: c.Verifier}
+	c.Repairer = &Repairer{Term: current, proposer: c.Proposer, planner: c.Planner, budget: repairBudget{current, map[string]int{}}}
 	c.Groups = &GroupReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs}
 	c.resolvers = &resolverReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs}
 	c.Drainer = &Drainer{
@@ -91,7 +90,7 @@ func (c *Controller) Tick() {
 	}
 	if c.Now >= c.nextReplacement && c.Now-c.Since >= min(c.ReplaceAfter, MaxLeaderWarmup) {
 		c.nextReplacement = c.Now + replacementInterval
-		c.replaceDeadNode()
+		c.Repairer.repair()
 	}
 	c.Verifier.tickVerifications()
 }
@@ -118,66 +117,6 @@ func (c *Controller) reconcileVoters() {
 		case !hasDeadVoter:
 			c.Proposer.changeMembership(consensus.PromoteLearner, id)
 		}
-	}
-}
-
-// listDeadMembers returns the shard members and voters that have been down, or without a usable disk, for ReplaceAfter.
-func (c *Controller) listDeadMembers() (dead []cluster.Node) {
-	if c.ReplaceAfter == 0 {
-		return nil
-	}
-	for _, node := range c.State.View.Nodes {
-		isReplaceable := (node.Role == cluster.LogServer || node.Role == cluster.Sequencer) && !node.Spare && !node.Removed
-		member := c.Peers.GetPeer(node.ID)
-		isDead := c.Peers.IsDown(node.ID) && c.Now-member.LastSeen >= c.ReplaceAfter ||
-			member.Health.DiskUnusable && c.Now-member.DiskUnusableSince >= c.ReplaceAfter
-		if isReplaceable && isDead && !c.State.View.IsDraining(node.ID) {
-			dead = append(dead, node)
-		}
-	}
-	return dead
-}
-
-// planReplacement returns the view in which dead is draining, and a spare has its duty.
-func (c *Controller) planReplacement(dead cluster.Node) (*cluster.View, cluster.NodeID, error) {
-	view := c.State.CloneNextView()
-	spare, err := c.Planner.planDrain(view, dead)
-	if err != nil || spare != 0 {
-		return view, spare, err
-	}
-	// planDrain lets a group of even size shrink, but a replacement keeps the size.
-	spare, found := c.Planner.promoteSpare(view)
-	if !found {
-		err = errNoSpareSequencer
-	}
-	return view, spare, err
-}
-
-// ListBlockedReplacements yields each dead member that no spare can replace, with the cause.
-func (c *Controller) ListBlockedReplacements(yield func(cluster.Node, error) bool) {
-	for _, dead := range c.listDeadMembers() {
-		if _, _, err := c.planReplacement(dead); err != nil && !yield(dead, err) {
-			return
-		}
-	}
-}
-
-// replaceDeadNode replaces at most one node. The next of the same shard is
-// refused until the spare has all records.
-func (c *Controller) replaceDeadNode() {
-	for _, dead := range c.listDeadMembers() {
-		view, spare, err := c.planReplacement(dead)
-		if err != nil {
-			continue
-		}
-		// The next check repeats a refused proposal.
-		_ = c.Proposer.ProposeView(&state.Command{Kind: state.CommandSetView, View: view}, func(err error) {
-			if err == nil {
-				c.Totals.Replacements++
-				c.Logger.Warn("replacing a dead node with a spare", "dead", dead.Name, "spare", c.GetNodeName(spare))
-			}
-		})
-		return
 	}
 }
 

@@ -108,6 +108,7 @@ func (d *Drainer) finishDrain(id cluster.NodeID) {
 
 func markRemoved(view *cluster.View, id cluster.NodeID) {
 	view.Nodes[findNodeIndex(view, id)].Removed = true
+	view.ReserveResolvers = slices.DeleteFunc(view.ReserveResolvers, func(reserve cluster.NodeID) bool { return reserve == id })
 	for index := range view.Groups {
 		view.Groups[index].Remove(id)
 	}

@@ -125,7 +125,7 @@ func (g *GroupReconciler) mayLeaveGroup(indexer cluster.NodeID, wasMember bool, 
 		return !g.Peers.IsDown(indexer)
 	}
 	proved, _ := g.readProofs.partitionByProof(g.State.ExcludeDraining(remainder.Members), remainder.Slots)
-	return len(g.State.View.ListHosts(proved)) >= cluster.MinGroupHostCount
+	return g.State.View.GetIndexerDomains().AreRedundant(proved)
 }
 
 // describeGroupWait returns "" if no slot depends on the draining indexer.

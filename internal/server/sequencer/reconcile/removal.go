@@ -24,12 +24,16 @@ type RemovalPlanner struct {
 	raft      RaftGroup
 	recoverer *segments.Recoverer
 	verifier  *RecordVerifier
+	// isEligible, unless it is nil, excludes some ready spares.
+	isEligible func(spare cluster.Node) bool
 }
 
 // RemoveNode edits view, a copy of the applied view, so that the node that request names leaves.
 func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.ControlRequest) (err error) {
 	node, found := view.FindNodeByName(request.Name)
-	switch {
+	wasReplaced := view.IsReplaced(node.ID)
+	switch view.DeleteReplacement(node.ID); {
+	case node.Removed && wasReplaced:
 	case node.Removed:
 		return apierror.New(apierror.NotFound, "%s is already removed", node.Name)
 	case !found:
@@ -90,54 +94,17 @@ func (p *RemovalPlanner) planDrain(view *cluster.View, node cluster.Node) (spare
 	return 0, nil
 }
 
-// listReadySpares returns the spares of a role that could take over at once.
-func (p *RemovalPlanner) listReadySpares(view *cluster.View, role cluster.Role) (spares []cluster.Node) {
-	for _, node := range view.Nodes {
-		if node.Role == role && node.Spare && !node.Removed && p.Peers.GetPeer(node.ID).IsUsable(p.Now) && p.Peers.IsResponsive(node.ID) {
-			spares = append(spares, node)
-		}
+func (p *RemovalPlanner) checkDrainCount(view *cluster.View, shard cluster.ShardID) error {
+	if draining := view.ListShardServers(shard)[cluster.ReplicaCount:]; len(draining) >= cluster.MaxShardDrainCount {
+		return fmt.Errorf("%d log servers are draining from shard %d, which is the limit: %s", len(draining), shard, p.FormatNodeNames(draining))
 	}
-	return spares
-}
-
-func (p *RemovalPlanner) replaceShardMember(view *cluster.View, leaving cluster.NodeID) (cluster.NodeID, error) {
-	shardIndex := slices.IndexFunc(view.Shards, func(shard cluster.Shard) bool { return slices.Contains(shard.Members[:], leaving) })
-	shard := &view.Shards[shardIndex]
-	index := slices.Index(shard.Members[:], leaving)
-	spare, found := p.chooseShardSpare(view, slices.Concat(shard.Members[:index], shard.Members[index+1:]))
-	if !found {
-		return 0, fmt.Errorf("no spare log server is ready on a host that shard %d does not use; add one with `cutlog node add`", shard.ID)
-	}
-	shard.Members[index] = spare.ID
-	view.Nodes[findNodeIndex(view, spare.ID)].Spare = false
-	return spare.ID, nil
-}
-
-// chooseShardSpare prefers a zone that the remaining members do not use.
-func (p *RemovalPlanner) chooseShardSpare(view *cluster.View, remaining []cluster.NodeID) (chosen cluster.Node, found bool) {
-	for _, spare := range p.listReadySpares(view, cluster.LogServer) {
-		if _, sharesHost := FindNodeOnHost(view, remaining, spare.Host); sharesHost {
-			continue
-		}
-		sharesZone := slices.ContainsFunc(remaining, func(id cluster.NodeID) bool {
-			member, _ := view.FindNode(id)
-			return member.Zone == spare.Zone
-		})
-		if !sharesZone {
-			return spare, true
-		}
-		if !found {
-			chosen, found = spare, true
-		}
-	}
-	return chosen, found
+	return nil
 }
 
 // checkShardHealth returns an error unless the members other than leaving report that they hold the shard's records.
 func (p *RemovalPlanner) checkShardHealth(shard cluster.Shard, leaving cluster.NodeID) error {
-	if draining := p.State.View.ListShardServers(shard.ID)[cluster.ReplicaCount:]; len(draining) >= cluster.MaxShardDrainCount {
-		return fmt.Errorf("%d log servers are draining from shard %d, which is the limit: %s",
-			len(draining), shard.ID, p.FormatNodeNames(draining))
+	if err := p.checkDrainCount(p.State.View, shard.ID); err != nil {
+		return err
 	}
 	for _, member := range shard.Members {
 		switch name := p.GetNodeName(member); {
@@ -191,16 +158,4 @@ func FindMajorityHost(view *cluster.View) (string, bool) {
 		}
 	}
 	return "", false
-}
-
-func (p *RemovalPlanner) promoteSpare(view *cluster.View) (cluster.NodeID, bool) {
-	for _, spare := range p.listReadySpares(view, cluster.Sequencer) {
-		promoted := &view.Nodes[findNodeIndex(view, spare.ID)]
-		promoted.Spare = false
-		if !hasHostMajority(view, spare.Host) {
-			return spare.ID, true
-		}
-		promoted.Spare = true
-	}
-	return 0, false
 }

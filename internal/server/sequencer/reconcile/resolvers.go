@@ -23,6 +23,9 @@ func (r *resolverReconciler) promoteResolvers() {
 	current := r.State.View
 	listed := current.ListResolvers()
 	active, spares := partitionNodes(current.ListNodes(cluster.Resolver), func(id cluster.NodeID) bool { return slices.Contains(listed, id) })
+	spares = slices.DeleteFunc(spares, func(id cluster.NodeID) bool {
+		return slices.Contains(current.ReserveResolvers, id) || current.IsDraining(id)
+	})
 	proved, _ := partitionNodes(spares, r.readProofs.hasProvedHistory)
 	isRedundant := len(current.ListHosts(proved)) >= min(len(current.ListHosts(listed)), cluster.MinGroupHostCount)
 	if len(proved) == 0 || len(active) == 0 && !isRedundant {

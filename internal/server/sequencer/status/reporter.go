@@ -60,7 +60,8 @@ func (r *Reporter) GetStatus() *cluster.Status {
 	}
 	if status.Archive = r.GetArchiveStatus(); r.Leader != nil {
 		status.Problems = append(status.Problems, slices.Concat(r.Leader.describeDegradedSegments(), describeReducedVoters(view),
-			describeReducedResolvers(view), describeColocatedRoles(view), describeColocatedShardMembers(view), r.Leader.describeArchiveProblems(),
+			describeReducedResolvers(view), describeColocatedRoles(view), describeColocatedShardMembers(view), describeCriticalZones(view),
+			r.Leader.describeArchiveProblems(),
 			r.Leader.describeWaitingLogs(), r.Leader.describeDrains(status.Nodes), r.Leader.describeBlockedReplacements())...)
 		r.Leader.describeAcquisitions(view, status.Groups)
 	} else if leader := r.Leadership.Leader; leader != 0 && !r.IsTakingOver {
@@ -124,7 +125,7 @@ func describeBlockedAgents(shard cluster.ShardID, names []string) string {
 }
 
 func (r *LeaderReporter) describeBlockedReplacements() (problems []string) {
-	for dead, cause := range r.Reconciler.ListBlockedReplacements {
+	for dead, cause := range r.Reconciler.Repairer.ListBlockedReplacements {
 		problems = append(problems, fmt.Sprintf("%s cannot be replaced: %v", dead.Name, cause))
 	}
 	return problems

@@ -65,9 +65,9 @@ func describeReducedResolvers(view *cluster.View) []string {
 // describeColocatedRoles reports several indexers, or gateways, that removals have left on one host.
 func describeColocatedRoles(view *cluster.View) (problems []string) {
 	for _, role := range []cluster.Role{cluster.Indexer, cluster.Gateway} {
-		nodes := view.ListNodes(role)
+		nodes := view.ListActiveNodes(role)
 		if hosts := view.ListHosts(nodes); len(nodes) > 1 && len(hosts) == 1 &&
-			slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return node.Role == role && node.Host != hosts[0] }) {
+			slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return node.Role == role && !node.Spare && node.Host != hosts[0] }) {
 			problems = append(problems,
 				fmt.Sprintf("the %ss tolerate no further failure: all are on host %s; add one with `cutlog node add`", role, hosts[0]))
 		}
@@ -84,6 +84,16 @@ func describeColocatedShardMembers(view *cluster.View) (problems []string) {
 				problems = append(problems,
 					fmt.Sprintf("shard %d tolerates no further failure: %s and %s are on host %s", shard.ID, other.Name, member.Name, other.Host))
 			}
+		}
+	}
+	return problems
+}
+
+// describeCriticalZones reports, in a cluster of three or more zones, what depends on one of them.
+func describeCriticalZones(view *cluster.View) (problems []string) {
+	if view.CountZones() >= cluster.MinZoneCount {
+		for _, description := range view.DescribeCriticalZones() {
+			problems = append(problems, description+"; this ends once that role has a spare, or a gateway, in another zone")
 		}
 	}
 	return problems

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+)
+
+// rejoinCluster is for a removed node that serves nothing. If a repair removed it, it gets a new ID, and empties
+// its directory, whose data the drain has proved to be elsewhere. It returns ErrRestartRequired then, and otherwise ErrRemoved.
+func (p *process) rejoinCluster(ctx context.Context) error {
+	requestContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
+	defer cancel()
+	for delays := retry.NewNetworkBackoff(); ; {
+		view := p.Views.Get()
+		newest, _ := view.FindNodeByName(p.Self.Name)
+		switch {
+		case view.IsRestorePending || newest.Removed && !view.IsReplaced(newest.ID):
+			return ErrRemoved
+		case newest.ID != p.Self.ID:
+			return p.adoptID(newest, view)
+		}
+		err := control.NewClient(p.ClientDialer).RejoinNode(requestContext, p.Self)
+		if err != nil && !retry.Sleep(requestContext, delays.NextBackOff()) {
+			if ctx.Err() != nil {
+				return nil
+			}
+			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, err)
+		}
+	}
+}
+
+// adoptID replaces the state file last, so that a start after a crash finds the former ID, and repeats the rejoin.
+func (p *process) adoptID(successor cluster.Node, view *cluster.View) error {
+	p.Logger.Warn("the node was replaced; it deletes its data, and rejoins", "former_id", p.Self.ID, "id", successor.ID)
+	entries, err := os.ReadDir(p.DataDirectory)
+	if err = errors.Join(err, p.checkDirectory()); err != nil {
+		return err
+	}
+	for _, isOwnerFile := range []bool{false, true} {
+		for _, entry := range entries {
+			if name := entry.Name(); isNodeData(name) && strings.HasPrefix(name, ownerNamePrefix) == isOwnerFile {
+				err = errors.Join(err, removeNodeData(filepath.Join(p.DataDirectory, name)))
+			}
+		}
+		if err = errors.Join(err, disk.SyncDirectory(vfs.Default, p.DataDirectory)); err != nil {
+			return err
+		}
+	}
+	if err := disk.ReplaceFile(vfs.Default, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{successor.ID, *view})); err != nil {
+		return err
+	}
+	return ErrRestartRequired
+}
+
+// isNodeData selects the stores, their renamed predecessors and the node's markers. An operator's other files stay.
+func isNodeData(name string) bool {
+	stem, _, _ := strings.Cut(name, ".")
+	isStore := stem != "" && (slices.Contains(markedDirectories, stem) || slices.Contains(derivedStores, stem))
+	return isStore || stem == "node" && name != lockFileName && name != stateFileName
+}
+
+// removeNodeData keeps a mount point or a symbolic link, and empties the directory behind it.
+func removeNodeData(path string) error {
+	if _, err := os.Readlink(path); err != nil {
+		return removeDerivedFile(vfs.Default, path)
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(path, entry.Name())))
+	}
+	return errors.Join(err, disk.SyncDirectory(vfs.Default, path))
+}
+
+// hasUnlistedOwner reports whether the directory belongs to a node that the view lacks, as after a rejoin and the loss of the state file.
+func (p *process) hasUnlistedOwner() bool {
+	entries, _ := os.ReadDir(p.DataDirectory) // ClaimDirectory reports an error
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		var recorded owner
+		_, err := fmt.Sscanf(entry.Name(), ownerNameFormat, &recorded.node, &recorded.clusterID)
+		_, isListed := p.Views.Get().FindNode(recorded.node)
+		return err == nil && !isListed && recorded.clusterID == p.Views.Get().ClusterID
+	})
+}
