@@ -23,7 +23,7 @@ var (
 	RemoveNode       = defineCall[ControlRequest, cluster.View](11, "RemoveNode", getControlProfile)
 	RevokeToken      = defineCall[ControlRequest, cluster.View](12, "RevokeToken", getControlProfile)
 	MarkNodesStopped = defineCall[ControlRequest, cluster.View](75, "MarkNodesStopped", getControlProfile)
-	RejoinNode       = defineCall[ControlRequest, cluster.View](300, "RejoinNode", getControlProfile)
+	RejoinNode       = defineCall[ControlRequest, cluster.View](150, "RejoinNode", getControlProfile)
 	CreateToken      = defineCall[TokenRequest, IssuedToken](13, "CreateToken", getControlProfile)
 )
 

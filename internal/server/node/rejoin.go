@@ -68,7 +68,7 @@ func (p *process) adoptID(successor cluster.Node, view *cluster.View) error {
 func isNodeData(name string) bool {
 	stem, _, _ := strings.Cut(name, ".")
 	isStore := stem != "" && (slices.Contains(markedDirectories, stem) || slices.Contains(derivedStores, stem))
-	return isStore || stem == "node" && name != lockFileName && name != stateFileName
+	return isStore || strings.HasPrefix(name, "undecodable-") || stem == "node" && name != lockFileName && name != stateFileName
 }
 
 // removeNodeData keeps a mount point or a symbolic link, and empties the directory behind it.

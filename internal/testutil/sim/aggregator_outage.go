@@ -13,7 +13,7 @@ func (s *simulation) injectAggregatorOutage() {
 	s.waitUntil("earlier opens", s.computeConvergenceTimeout(), s.checkSaves) // a late one would fence the new writer
 	s.reopenEveryAgent()
 	s.waitUntil("opens", s.computeConvergenceTimeout(), s.checkSaves)
-	failed := s.getNode(drawElement(s, s.newestView.ListNodes(cluster.Aggregator)))
+	failed := s.getNode(drawElement(s, s.newestView.ListActiveNodes(cluster.Aggregator)))
 	undo := drawElement(s, []func(*process) func(){pause, func(p *process) func() { return crashProcesses(p) }})(failed)
 	acknowledgedCount, headerCount := len(s.observer.acknowledged), s.observer.standbyHeaderCount
 	hasStandbys := s.hasStandbyAggregators() // the promotion of a resolver can end the rounds, and with them the standbys

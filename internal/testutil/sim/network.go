@@ -29,6 +29,7 @@ type network struct {
 	// blockCounts and roleBlockCounts count the partitions that cut each direction.
 	blockCounts     map[route]int
 	roleBlockCounts map[roleRoute]int
+	zoneBlockCounts map[string]int
 	// checksum covers every message sent; equal seeds must give equal values.
 	checksum uint32
 	// recordMessage may be nil.
@@ -37,6 +38,7 @@ type network struct {
 
 func (n *network) isBlocked(from, to *process) bool {
 	return n.blockCounts[route{from.address, to.address}] > 0 ||
+		from.zone != to.zone && n.zoneBlockCounts[from.zone]+n.zoneBlockCounts[to.zone] > 0 ||
 		n.roleBlockCounts[roleRoute{from.address, to.role, true}] > 0 || n.roleBlockCounts[roleRoute{to.address, from.role, false}] > 0
 }
 

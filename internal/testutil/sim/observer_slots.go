@@ -66,11 +66,12 @@ func (o *observer) checkHandovers(previous, next *cluster.View) {
 // checkSlots requires that all moves have ended with equal shares, and that each indexer holds exactly its group's slots.
 func (s *simulation) checkSlots() error {
 	view, head := s.newestView, s.observer.getHead()
-	indexers := view.ListNodes(cluster.Indexer)
+	indexers := view.ListActiveNodes(cluster.Indexer)
+	hasZones := view.CountZones() >= cluster.MinZoneCount        // a pair then needs two of them
 	groupCount := max(min(len(indexers)/2, 16), len(indexers)/3) // up to 16 pairs, then groups of three
 	for _, id := range indexers {
 		group, _ := view.FindGroupOf(id)
-		if len(view.Groups) != groupCount || group.IsAcquiring() || group.Slots.Len() < cluster.SlotCount/len(view.Groups) {
+		if len(view.Groups) != groupCount && !hasZones || group.IsAcquiring() || group.Slots.Len() < cluster.SlotCount/len(view.Groups) {
 			return fmt.Errorf("the groups of %d indexers are %+v", len(indexers), view.Groups)
 		}
 		m, isRunning := s.getNode(id).machine.(*indexerMachine)

@@ -3,10 +3,12 @@ package testcluster
 import (
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
@@ -57,4 +59,16 @@ func (c *Cluster) requestRemoval(name string, flags ...string) {
 		}
 		return nil
 	})
+}
+
+// ListNodesInZone returns the nodes that the cluster file places in zone.
+func (c *Cluster) ListNodesInZone(zone string) (nodes []*Node) {
+	file, err := clusterfile.Load(filepath.Join(c.Directory, clusterfile.Name))
+	require.NoError(c.t, err)
+	for _, listed := range file.Nodes {
+		if listed.Zone == zone {
+			nodes = append(nodes, c.GetNode(listed.Name))
+		}
+	}
+	return nodes
 }

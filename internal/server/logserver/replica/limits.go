@@ -26,6 +26,8 @@ type Limits struct {
 	// UnflushedBytes bounds the records that wait for a flush, and BufferedBytes the reorder buffer: first for
 	// small records, then for large ones. A record of any size is admitted while its class is below the limit.
 	UnflushedBytes, BufferedBytes [sizeClassCount]int
+	// BackfillBytesPerSecond bounds the pulls of records that no save or cut waits for.
+	BackfillBytesPerSecond int
 	// IdleQueries bounds the idle segments that are queried in a second.
 	IdleQueries int
 	// AbandonmentTimeout is how long an open segment has no record and no renewal before it is reported.
@@ -38,7 +40,7 @@ type Limits struct {
 func (l *Limits) applyDefaults() {
 	l.AbandonmentTimeout = cmp.Or(l.AbandonmentTimeout, time.Minute)
 	for field, defaultValue := range map[*int]int{
-		&l.PageSegments: 1024, &l.ClosedSegments: 8192, &l.IdleQueries: 4096,
+		&l.PageSegments: 1024, &l.ClosedSegments: 8192, &l.IdleQueries: 4096, &l.BackfillBytesPerSecond: 64 << 20,
 		&l.QueryIDs: 4096, &l.AnnouncedTails: 4096, &l.PullRanges: 1024, &l.DamageRanges: 64,
 		&l.ResponseBytes: 4 << 20, &l.ReportBytes: 128 << 10, &l.ReportedHeaderBytes: 128 << 10,
 		&l.UnflushedBytes[smallClass]: 64 << 20, &l.UnflushedBytes[largeClass]: 256 << 20,

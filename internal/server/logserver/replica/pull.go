@@ -14,13 +14,16 @@ const (
 	maxPullTimeout = 10 * time.Second
 	// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
 	pullShareDivisor = 8
+	// A backfill may run backfillBurst ahead of its bandwidth budget. That exceeds a round, at which a paused one resumes.
+	backfillBurst = 2 * roundLength
 )
 
 // pull is the one outstanding PullRecords to a peer.
 type pull struct {
-	nonce  uint64
-	sentAt time.Duration
-	parts  []pullPart
+	nonce       uint64
+	sentAt      time.Duration
+	parts       []pullPart
+	hasBackfill bool
 }
 
 // pullPart is one fill's share of a pull: rangeCount consecutive ranges, of which
@@ -50,7 +53,11 @@ func (l *filler) startPull(now time.Duration, p *peer) {
 	var parts []pullPart
 	// A peer takes half of the fills, so that the other one works in parallel.
 	partLimit := (len(l.fillQueues[0])+len(l.fillQueues[1]))/2 + 1
+	urgentPartCount := 0
 	for index := range l.fillQueues {
+		if urgentPartCount = len(parts); index > 0 && l.backfillPaidAt > now+backfillBurst {
+			break
+		}
 		l.fillQueues[index] = slices.DeleteFunc(l.fillQueues[index], func(f *fill) bool {
 			if len(ranges) >= l.config.Limits.PullRanges || len(parts) == partLimit || f.exhausted&p.getBit() != 0 {
 				return false
@@ -75,7 +82,7 @@ func (l *filler) startPull(now time.Duration, p *peer) {
 	}
 	l.pullCount++
 	// The boot ID keeps a response to an earlier boot from matching.
-	p.pull = &pull{l.config.Boot + l.pullCount, now, parts}
+	p.pull = &pull{l.config.Boot + l.pullCount, now, parts, len(parts) > urgentPartCount}
 	l.config.Sender.Send(p.address, &protocol.PullRecords{Nonce: p.pull.nonce, Ranges: ranges})
 }
 
@@ -109,9 +116,22 @@ func (r *Replica) handlePulledRecords(now time.Duration, from protocol.Address, 
 	r.admission.markPulled(previousBytes)
 	if p.pull != nil && p.pull.nonce == message.Nonce {
 		parts := p.pull.parts
+		if p.pull.hasBackfill {
+			r.filler.chargeBackfill(now, runs)
+		}
 		p.pull, p.pullTimeout = nil, max(minPullTimeout, min(4*(now-p.pull.sentAt), maxPullTimeout))
 		r.finishPull(p, parts, runs)
 	}
+}
+
+func (l *filler) chargeBackfill(now time.Duration, runs []protocol.RecordRun) {
+	byteCount := 0
+	for _, run := range runs {
+		for index := range run.Records {
+			byteCount += run.Records[index].GetPayloadSize()
+		}
+	}
+	l.backfillPaidAt = max(l.backfillPaidAt, now) + time.Duration(byteCount)*time.Second/time.Duration(l.config.Limits.BackfillBytesPerSecond)
 }
 
 func (r *Replica) acceptRepairs(run *protocol.RecordRun) {

@@ -10,7 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/segments"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
 const (

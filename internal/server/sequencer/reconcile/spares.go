@@ -26,7 +26,11 @@ func (p *RemovalPlanner) chooseSpare(
 
 func (p *RemovalPlanner) isReadySpare(node cluster.Node) bool {
 	peer := p.Peers.GetPeer(node.ID)
-	return peer.IsUsable(p.Now) && !peer.Health.DiskNearlyFull && p.Peers.IsResponsive(node.ID) && (p.isEligible == nil || p.isEligible(node))
+	isReady := peer.IsUsable(p.Now) && p.Peers.IsResponsive(node.ID)
+	if node.Role == cluster.Indexer { // it is not ready without a resolver, and the failed indexers may have been the only ones
+		isReady = p.Peers.IsReachable(node.ID) && !peer.Health.DiskUnusable && !peer.Health.Stopping
+	}
+	return isReady && !peer.Health.DiskNearlyFull && (p.isEligible == nil || p.isEligible(node))
 }
 
 // listRunningPeers returns the other nodes of the shard, the group or else the role of node that are neither down nor draining.

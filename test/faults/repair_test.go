@@ -1,0 +1,183 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// replaceAfter exceeds the pauses of a loaded machine. The tests also hold if a healthy node is replaced.
+const replaceAfter = "3s"
+
+func findNodeStatus(status *cluster.Status, name string) (cluster.NodeStatus, bool) {
+	if index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == name }); index >= 0 {
+		return status.Nodes[index], true
+	}
+	return cluster.NodeStatus{}, false
+}
+
+func (b *testBed) waitForReplacement(nodes ...*testcluster.Node) {
+	b.t.Helper()
+	b.WaitForStatus(func(status *cluster.Status) error {
+		for _, node := range nodes {
+			if _, isListed := findNodeStatus(status, node.Name); isListed {
+				return fmt.Errorf("%s is still a member; problems are %q", node.Name, status.Problems)
+			}
+		}
+		return nil
+	})
+}
+
+// restartAndWait starts nodes, and waits until all are members of a healthy cluster.
+func (b *testBed) restartAndWait(nodes ...*testcluster.Node) {
+	b.t.Helper()
+	for _, node := range nodes {
+		node.Start()
+	}
+	b.WaitForStatus(func(status *cluster.Status) error {
+		if problems := testcluster.ListProblems(status); len(status.Nodes) != len(b.Nodes) || len(problems) > 0 {
+			return fmt.Errorf("the status has %d of %d nodes, and the problems %q", len(status.Nodes), len(b.Nodes), problems)
+		}
+		return nil
+	})
+}
+
+func saveFile(t *testing.T, agent *client.Agent) error {
+	put := client.Put(fmt.Sprint(agent.Name(), agent.NextSequence()), []byte("text"), client.Base{})
+	_, err := agent.Save(testcluster.NewContext(t), client.Change{Files: []client.Operation{put}})
+	return err
+}
+
+func killNodes(nodes ...*testcluster.Node) {
+	for _, node := range nodes {
+		node.Kill()
+	}
+}
+
+func TestPlacementIsRestoredWhenAZoneReturns(t *testing.T) {
+	// The spares are in zone 1, so each replacement puts two members there.
+	bed := startTestBed(t, "--zones", "3", "--gateways", "3", "--spare-log-servers", "1", "--spare-sequencers", "1", "--replace-after", replaceAfter)
+	bed.WaitUntilHealthy()
+	running, lost := bed.startLoad(), bed.ListNodesInZone("2")
+	killNodes(lost...)
+	bed.waitForReplacement(bed.GetNode("sequencer-2"), bed.GetNode("logserver-2"))
+	waitForProblem(bed.Cluster, "the loss of zone 1 would stop shard 1: it has logserver-1, logserver-4")
+	waitForProblem(bed.Cluster, "the loss of zone 1 would stop the voters: it has sequencer-1, sequencer-4")
+	running.waitForOutcomes()
+	bed.restartAndWait(lost...)
+	killNodes(bed.ListNodesInZone("1")...)
+	running.finish()
+	bed.verify()
+}
+
+func TestSparesReplaceEveryRoleOfTheReadTier(t *testing.T) {
+	bed := startTestBed(t, "--resolvers", "2", "--spare-resolvers", "1", "--spare-indexers", "1", "--spare-aggregators", "1",
+		"--replace-after", replaceAfter)
+	bed.WaitUntilHealthy()
+	running := bed.startLoad()
+	dead := []*testcluster.Node{bed.GetNode("indexer-1"), bed.GetNode("resolver-1"), bed.GetNode("aggregator-1")}
+	killNodes(dead...)
+	bed.waitForReplacement(dead...)
+	bed.WaitUntilHealthy()
+	// The dead ones return as spares, on an old disk or an empty one, and then replace their former peers.
+	dead[0].Wipe()
+	bed.restartAndWait(dead...)
+	dead = []*testcluster.Node{bed.GetNode("indexer-2"), bed.GetNode("resolver-2"), bed.GetNode("aggregator-2")}
+	killNodes(dead...)
+	running.waitForOutcomes()
+	bed.waitForReplacement(dead...)
+	bed.WaitUntilHealthy()
+	running.finish()
+	bed.verify()
+}
+
+func TestOtherGroupTakesTheSlotsOfADeadGroup(t *testing.T) {
+	bed := startTestBed(t, "--indexers", "4", "--replace-after", replaceAfter)
+	bed.WaitUntilHealthy()
+	bed.startLoad().finish()
+	bed.Run("backup")
+	dead := []*testcluster.Node{bed.GetNode("indexer-1"), bed.GetNode("indexer-2")}
+	killNodes(dead...)
+	bed.waitForReplacement(dead...)
+	bed.verify()
+	running := bed.startLoad()
+	bed.restartAndWait(dead...)
+	bed.WaitForStatus(func(status *cluster.Status) error {
+		if len(status.Groups) != 2 || status.Groups[1].SlotCount != cluster.SlotCount/2 {
+			return fmt.Errorf("the groups are %+v, expected two equal ones", status.Groups)
+		}
+		return nil
+	})
+	running.finish()
+	bed.verify()
+}
+
+func TestSparesCopyASoleSurvivor(t *testing.T) {
+	t.Parallel()
+	bed := &testBed{testcluster.StartWithoutArchive(t, "--spare-log-servers", "2", "--replace-after", replaceAfter), t, t.TempDir()}
+	bed.startLoad().finish()
+	bed.WaitUntilHealthy()
+	position, servers := bed.getHeadPosition(), bed.ListNodes(cluster.LogServer)
+	agent, err := bed.Dial().OpenAgent(testcluster.NewContext(t), "open-during-the-failure")
+	require.NoError(t, err)
+	require.NoError(t, saveFile(t, agent))
+	killNodes(servers[:2]...)
+	// Only the dead members can prove where that agent's segment ends, so they stay draining.
+	for _, dead := range servers[:2] {
+		waitForProblem(bed.Cluster, dead.Name+" is draining: its removal waits for 1 open segments to be closed, which needs logserver-")
+	}
+	waitForProblem(bed.Cluster, "agent open-during-the-failure, cannot be recovered")
+	running := bed.startLoad()
+	bed.WaitForStatus(func(status *cluster.Status) error {
+		for _, spare := range servers[3:] {
+			if node, _ := findNodeStatus(status, spare.Name); node.Shard != 1 || node.Backfilling || node.UnderReplicatedSegments > 0 {
+				return fmt.Errorf("%s is not a complete member: %+v", spare.Name, node)
+			}
+		}
+		return nil
+	})
+	running.finish()
+	bed.requireAllContentOn(servers[3], position)
+	bed.restartAndWait(servers[:2]...)
+	require.NoError(t, saveFile(t, agent))
+}
+
+func TestRejoinedNodeKeepsItsNewID(t *testing.T) {
+	bed := startTestBed(t, "--spare-log-servers", "1", "--replace-after", replaceAfter)
+	bed.Run("tag", "first")
+	server := bed.GetNode("logserver-1")
+	notesPath := filepath.Join(server.DataDirectory, "notes.txt")
+	require.NoError(t, os.WriteFile(notesPath, nil, 0o600))
+	server.Kill()
+	bed.waitForReplacement(server)
+	bed.restartAndWait(server)
+	require.FileExists(t, notesPath)
+
+	// A restore from copies deletes the state file, and the cluster file has the former ID.
+	bed.Stop()
+	for _, node := range bed.Nodes {
+		node.RestoreDisk(node.CopyDisk())
+	}
+	bed.RestoreCopies()
+	bed.Resume()
+	bed.restartAndWait()
+	require.Contains(t, bed.Run("tag"), "first")
+}
+
+func TestReplacedNodeStaysAwayAfterItsRemoval(t *testing.T) {
+	bed := startTestBed(t, "--spare-log-servers", "1", "--replace-after", replaceAfter)
+	server := bed.GetNode("logserver-1")
+	server.Kill()
+	bed.waitForReplacement(server)
+	require.Equal(t, "removed logserver-1", strings.TrimSpace(bed.Run("node", "remove", server.Name)))
+	require.Contains(t, bed.Invoke(testcluster.Invocation{Arguments: server.Command[1:]}).Stderr, "was removed from the cluster")
+}
