@@ -56,6 +56,7 @@ func TestSubstituteResolvesUntilTheResolversProveTheirHistory(t *testing.T) {
 	h := startIndexers(t, 6)
 	regular, indexers := h.views.Get().ListResolvers(), h.views.Get().ListNodes(cluster.Indexer)
 	h.requestCut(h.openAgent("a").ID, 3)
+	h.waitForLeader().env.ReplaceAfter = 0 // a repair would give the dead group's duties to the others
 	heartbeats := maps.Clone(h.heartbeats)
 	for _, id := range regular {
 		h.stopNode(id)
