@@ -45,11 +45,16 @@ func (p *process) establishIdentity(ctx context.Context) error {
 	if err := cluster.CheckClusterVersion(p.Views.Get().ClusterVersion); err != nil {
 		return err
 	}
+	if saved != nil {
+		if former, _ := p.Views.Get().FindNode(saved.Node); former.Name == p.Self.Name {
+			p.Self = former // a rejoin was interrupted
+		}
+	}
 	switch {
 	case saved != nil && saved.Node != p.Self.ID:
 		return fmt.Errorf("data directory %s belongs to node ID %d, but %s has ID %d", p.DataDirectory, saved.Node, p.Self.Name, p.Self.ID)
 	case p.Self.Removed:
-		return ErrRemoved
+		return p.rejoinCluster(ctx)
 	}
 	if err := p.storeEmptyOrigin(); err != nil {
 		return err
@@ -72,7 +77,7 @@ func (p *process) establishIdentity(ctx context.Context) error {
 // findSelf asks the cluster if neither the cluster file nor the saved view has the node.
 func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 	name := p.options.Name
-	if self, found := p.Views.Get().FindNodeByName(name); found {
+	if self, found := p.Views.Get().FindNodeByName(name); found && !p.hasUnlistedOwner() {
 		return self, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, discoveryTimeout)
@@ -82,7 +87,9 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 		if !poll.IsConfirmed {
 			p.pollMembersKnownToSiblings(ctx)
 		}
-		if self, found := p.Views.Get().FindNodeByName(name); found {
+		// If the owner stays unlisted, ClaimDirectory refuses the directory.
+		self, found := p.Views.Get().FindNodeByName(name)
+		if found && (!p.hasUnlistedOwner() || responseCount == maxDiscoveryResponses-1 || ctx.Err() != nil) {
 			return self, nil
 		}
 		if p.Views.Get().Version > 0 && len(poll.Responders) > 0 {

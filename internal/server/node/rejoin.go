@@ -33,9 +33,6 @@ func (p *process) rejoinCluster(ctx context.Context) error {
 		}
 		err := control.NewClient(p.ClientDialer).RejoinNode(requestContext, p.Self)
 		if err != nil && !retry.Sleep(requestContext, delays.NextBackOff()) {
-			if ctx.Err() != nil {
-				return nil
-			}
 			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, err)
 		}
 	}
