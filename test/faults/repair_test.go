@@ -65,7 +65,8 @@ func killNodes(nodes ...*testcluster.Node) {
 
 func TestPlacementIsRestoredWhenAZoneReturns(t *testing.T) {
 	// The spares are in zone 1, so each replacement puts two members there.
-	bed := startTestBed(t, "--zones", "3", "--gateways", "3", "--spare-log-servers", "1", "--spare-sequencers", "1", "--replace-after", replaceAfter)
+	bed := startTestBed(t, "--zones", "3", "--gateways", "3", "--spare-log-servers", "1", "--spare-sequencers", "1",
+		"--replace-after", replaceAfter)
 	bed.WaitUntilHealthy()
 	running, lost := bed.startLoad(), bed.ListNodesInZone("2")
 	killNodes(lost...)

@@ -109,7 +109,8 @@ type FailureDomains struct {
 
 // GetIndexerDomains returns zones if the cluster has MinZoneCount, and the remaining indexers are in several.
 func (v *View) GetIndexerDomains() FailureDomains {
-	return FailureDomains{v, v.CountZones() >= MinZoneCount && len(v.ListZones(slices.DeleteFunc(v.ListActiveNodes(Indexer), v.IsDraining))) > 1}
+	remaining := slices.DeleteFunc(v.ListActiveNodes(Indexer), v.IsDraining)
+	return FailureDomains{v, len(v.ListZones(remaining)) > 1 && v.CountZones() >= MinZoneCount}
 }
 
 func (d FailureDomains) getDomain(id NodeID) failureDomain {

@@ -55,7 +55,8 @@ func (p *process) adoptID(successor cluster.Node, view *cluster.View) error {
 			return err
 		}
 	}
-	if err := disk.ReplaceFile(vfs.Default, filepath.Join(p.DataDirectory, stateFileName), encodeState(&savedState{successor.ID, *view})); err != nil {
+	state := encodeState(&savedState{successor.ID, *view})
+	if err := disk.ReplaceFile(vfs.Default, filepath.Join(p.DataDirectory, stateFileName), state); err != nil {
 		return err
 	}
 	return ErrRestartRequired

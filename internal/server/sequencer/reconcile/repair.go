@@ -39,10 +39,10 @@ func (r *Repairer) repair() {
 		return
 	}
 	plan, failed := &repairPlan{view: r.State.CloneNextView()}, r.listFailedNodes()
+	hasMovedVoter := false // a view can remove only one sequencer from the Raft group
 	for _, node := range failed {
-		// A view can remove only one sequencer from the Raft group.
-		if r.planMove(plan, node) == nil && node.Role == cluster.Sequencer {
-			break
+		if isVoter := node.Role == cluster.Sequencer; !isVoter || !hasMovedVoter {
+			hasMovedVoter = r.planMove(plan, node) == nil && isVoter || hasMovedVoter
 		}
 	}
 	if len(plan.moves) == 0 && !r.fillVacancy(plan) && !r.restoreZoneTolerance(plan) {

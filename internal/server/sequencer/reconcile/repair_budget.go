@@ -31,7 +31,8 @@ func (b *repairBudget) recordFailure(node cluster.Node) {
 // Only a repeated failure keeps it from replacing a node that no longer works.
 func (b *repairBudget) isStable(spare cluster.Node, replacesHealthyNode bool) bool {
 	repeatCount := max(b.failureCounts[spare.Name]-1, 0)
-	return repeatCount == 0 && !replacesHealthyNode || b.Peers.GetPeer(spare.ID).GetUptime() >= b.ReplaceAfter<<min(repeatCount, maxBackoffShift)
+	minUptime := b.ReplaceAfter << min(repeatCount, maxBackoffShift)
+	return repeatCount == 0 && !replacesHealthyNode || b.Peers.GetPeer(spare.ID).GetUptime() >= minUptime
 }
 
 // admitsMove reports whether leaving may be replaced now. A shard with one survivor, and a group with none, do not wait.

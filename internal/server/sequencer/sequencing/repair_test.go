@@ -44,7 +44,6 @@ func TestSparesOfTheLostZoneArePreferred(t *testing.T) {
 	h.stopNode(serverC)
 	h.stopNode(3)
 	h.waitForVoters(1, 2, voter)
-	h.advanceTime(2 * time.Second)
 	require.Equal(t, [3]cluster.NodeID{serverA, serverB, server}, h.getFirstShard())
 }
 
