@@ -75,6 +75,9 @@ func newImportCommand() *cobra.Command {
 			return err
 		}
 		defer dialer.Close()
+		if err := dialer.GetPrincipal().CheckUnlimitedWrite("import"); err != nil && !options.IsDryRun {
+			return err
+		}
 		var bar progressBar
 		if term.IsTerminal(int(os.Stderr.Fd())) {
 			options.ReportProgress = bar.drawProgress

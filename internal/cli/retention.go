@@ -59,14 +59,21 @@ func setRetentionAction(command *cobra.Command, request func(context.Context, *c
 	}
 }
 
-// parseMaxAge returns seconds. It takes a number of days, or a Go duration.
-func parseMaxAge(text string) (uint64, error) {
+// parseSeconds takes a number of days, or a Go duration. It returns 0 unless that is valid, and at least a second.
+func parseSeconds(text string) uint64 {
 	if number, hasDays := strings.CutSuffix(text, "d"); hasDays {
-		if dayCount, err := strconv.ParseUint(number, 10, 32); err == nil && dayCount > 0 {
-			return dayCount * secondsPerDay, nil
+		if dayCount, err := strconv.ParseUint(number, 10, 32); err == nil {
+			return dayCount * secondsPerDay
 		}
-	} else if age, err := time.ParseDuration(text); err == nil && age >= time.Second {
-		return uint64((age-1)/time.Second + 1), nil
+	} else if duration, err := time.ParseDuration(text); err == nil && duration >= time.Second {
+		return uint64((duration-1)/time.Second + 1)
+	}
+	return 0
+}
+
+func parseMaxAge(text string) (uint64, error) {
+	if seconds := parseSeconds(text); seconds != 0 {
+		return seconds, nil
 	}
 	return 0, fmt.Errorf("DURATION is %q, expected at least 1s, such as 36h or 7d; `cutlog retention unset` keeps everything", text)
 }

@@ -139,13 +139,17 @@ func (t *Tags) Code(c *codec.Coder) {
 
 // TokenRequest is the wire form of auth.TokenRequest.
 type TokenRequest struct {
-	Role, Agent string
+	Role, Agent     string
+	LifetimeSeconds uint64
+	WritePrefixes   []string
 }
 
 // Code implements codec.Value.
 func (r *TokenRequest) Code(c *codec.Coder) {
 	c.String(&r.Role)
 	c.String(&r.Agent)
+	codec.Uint(c, &r.LifetimeSeconds)
+	codec.Slice(c, &r.WritePrefixes, (*codec.Coder).String)
 }
 
 // IssuedToken is the wire form of auth.Token.

@@ -1,9 +1,6 @@
 package protocol
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
-	"errors"
 	"hash/crc32"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -172,51 +169,6 @@ func (r *SegmentRange) Code(c *codec.Coder) {
 	codec.Uint(c, &r.First)
 	codec.Uint(c, &r.Last)
 	r.Anchor.Code(c)
-}
-
-// Grant is an encoded Segment followed by a MAC under the cluster key. With it,
-// a log server trusts a writer's description of a segment without a sequencer.
-type Grant []byte
-
-const grantMACSize = 16
-
-func computeGrantMAC(key, encodedSegment []byte) []byte {
-	mac := hmac.New(sha256.New, key)
-	mac.Write([]byte("cutlog grant\x00"))
-	mac.Write(encodedSegment)
-	return mac.Sum(nil)[:grantMACSize]
-}
-
-// SignGrant returns the grant for segment.
-func SignGrant(key []byte, segment *Segment) Grant {
-	encoded := codec.Append(nil, segment)
-	return append(encoded, computeGrantMAC(key, encoded)...)
-}
-
-// Decode returns the segment without checking the MAC.
-func (g Grant) Decode() (segment Segment, err error) {
-	err = codec.Decode(g[:max(len(g)-grantMACSize, 0)], &segment)
-	return segment, err
-}
-
-type agentField string
-
-func (a *agentField) Code(c *codec.Coder) { c.String((*string)(a)) }
-
-// GetAgent returns the agent that the grant names, or "" if it is malformed.
-func (g Grant) GetAgent() string {
-	var agent agentField
-	_, _ = codec.DecodePrefix(g, &agent) // an error leaves agent empty
-	return string(agent)
-}
-
-// Verify checks the MAC and returns the segment.
-func (g Grant) Verify(key []byte) (Segment, error) {
-	split := max(len(g)-grantMACSize, 0)
-	if !hmac.Equal(g[split:], computeGrantMAC(key, g[:split])) {
-		return Segment{}, errors.New("the segment grant was not signed by this cluster")
-	}
-	return g.Decode()
 }
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

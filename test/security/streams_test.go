@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto/tls"
 	"net/http"
 	"slices"
@@ -79,8 +80,7 @@ func TestDirectAppendNeedsTheAgentsTokenAndAGenuineGrant(t *testing.T) {
 
 	require.Nil(t, exchangeMessage(t, reader, logServer, newAppend(t, grant)))
 	require.Nil(t, exchangeMessage(t, other, logServer, newAppend(t, grant)))
-	renamed := slices.Clone(grant)
-	copy(renamed[1:], "other")
+	renamed := bytes.Replace(grant, []byte("owner"), []byte("other"), 1)
 	require.IsType(t, &protocol.RefuseAppend{}, exchangeMessage(t, other, logServer, newAppend(t, renamed)))
 	ownGrantForOwnersSegment := newAppend(t, openSegment(t, c, other, "other"))
 	ownGrantForOwnersSegment.Segment = newAppend(t, grant).Segment

@@ -83,7 +83,7 @@ func (a *Agent) Submit(request *Request, observer Observer) (*Pending, error) {
 		return nil, err
 	}
 	pending := a.newPending(0, math.MaxUint64)
-	if err = pending.encodeRequest(request); err != nil {
+	if err = pending.encodeRequest(request, protocol.Scope{}); err != nil {
 		return nil, err
 	}
 	if refusal := pending.call.NewChangeError; refusal != nil {
@@ -116,7 +116,7 @@ func (a *Agent) SubmitAt(ctx context.Context, sequence uint64, request *Request)
 		return nil, err
 	}
 	pending := a.newPending(coordinator.SaveAt, sequence)
-	if err := pending.encodeRequest(request); err != nil {
+	if err := pending.encodeRequest(request, protocol.Scope{}); err != nil {
 		return nil, err
 	}
 	if _, err := pending.runCall(ctx, stageAccepted); err != nil {

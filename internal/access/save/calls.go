@@ -7,6 +7,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/save/coordinator"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // The calls that need no Agent.
@@ -20,6 +21,8 @@ type Target struct {
 	QueriedEpoch uint64
 	// IsBacklogged means that other requests wait at this gateway.
 	IsBacklogged bool
+	// Scope is that of the token with which a save arrived.
+	Scope protocol.Scope
 }
 
 func (t Target) newCall(kind coordinator.Kind, epoch uint64) coordinator.Call {
@@ -65,7 +68,7 @@ func (s *Saver) GetReceipt(ctx context.Context, target Target) (change.Receipt, 
 func (s *Saver) EncodeSave(target Target, epoch uint64, request *Request) (*Pending, error) {
 	pending := s.newPending(target.newCall(coordinator.Route, epoch))
 	defer request.releaseBases(s.config.Cache)
-	return pending, pending.encodeRequest(request)
+	return pending, pending.encodeRequest(request, target.Scope)
 }
 
 // RouteSave saves a change on a gateway, through whichever writer has the agent's epoch.

@@ -90,14 +90,16 @@ func (r *Request) estimateRecordSize() int {
 	return size + size/1024
 }
 
-// encodeRequest hashes and compresses r into the call. It holds no lock.
-func (p *Pending) encodeRequest(r *Request) error {
+// encodeRequest hashes and compresses r into the call. It holds no lock. scope is that of a gateway's client.
+func (p *Pending) encodeRequest(r *Request, scope protocol.Scope) error {
 	call, cache := &p.call, p.saver.config.Cache
 	header, err := r.buildHeader(call.Sequence)
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(header.CheckDirectoryCount(), r.validateForGit()); err != nil {
+	// Only the nodes' clocks decide when the saver's own token expires.
+	denial := cmp.Or(scope.CheckExpiry(), scope.CheckPaths(header), p.saver.config.Dialer.GetPrincipal().Scope.CheckPaths(header))
+	if err := cmp.Or(denial, header.CheckDirectoryCount(), r.validateForGit()); err != nil {
 		call.NewChangeError = apierror.From(err)
 	}
 	header.Epoch, header.UnixMilliseconds = call.Epoch, uint64(max(time.Now().UnixMilli(), 0))

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // Session is an authenticated principal.
 type Session struct {
 	Principal
-	// Revoked ends when the token is revoked. It is nil without a token.
+	// Revoked ends when the token is revoked or expires. It is nil without a token.
 	Revoked context.Context
 	revoke  context.CancelFunc
 }
@@ -25,7 +26,7 @@ type Authenticator struct {
 	views       *cluster.ViewHolder
 
 	mutex sync.RWMutex
-	// sessions holds verified tokens only, so the tokens issued bound its size.
+	// sessions holds verified tokens only, so the unexpired tokens bound its size.
 	sessions map[string]*Session
 	// checkedView revokes none of sessions.
 	checkedView *cluster.View
@@ -72,11 +73,11 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	a.mutex.RLock()
 	session, checkedView := a.sessions[token], a.checkedView
 	a.mutex.RUnlock()
-	if session != nil && checkedView == a.views.Get() {
+	if session != nil && checkedView == a.views.Get() && session.Scope.CheckExpiry() == nil {
 		return session, nil
 	}
 	principal, err := a.verifySignature(token)
-	if err != nil {
+	if err = cmp.Or(err, principal.Scope.CheckExpiry()); err != nil {
 		return nil, err
 	}
 	a.mutex.Lock()
@@ -86,11 +87,24 @@ func (a *Authenticator) authenticateToken(token string) (*Session, error) {
 	case a.isRevoked(principal.TokenID):
 		return nil, RevokedError{principal}
 	case a.sessions[token] == nil:
-		session = &Session{Principal: principal}
-		session.Revoked, session.revoke = context.WithCancel(context.Background())
-		a.sessions[token] = session
+		a.startSession(token, principal)
 	}
 	return a.sessions[token], nil
+}
+
+// startSession needs a.mutex.
+func (a *Authenticator) startSession(token string, principal Principal) {
+	session := &Session{Principal: principal}
+	if a.sessions[token] = session; principal.Scope.ExpiryUnixSeconds == 0 {
+		session.Revoked, session.revoke = context.WithCancel(context.Background())
+		return
+	}
+	session.Revoked, session.revoke = context.WithDeadline(context.Background(), principal.Scope.GetExpiry())
+	context.AfterFunc(session.Revoked, func() {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		delete(a.sessions, token)
+	})
 }
 
 func (a *Authenticator) verifySignature(token string) (Principal, error) {

@@ -33,6 +33,7 @@ type Principal struct {
 	TokenID string
 	// Agent limits a Writer to one agent name, or, with a final *, to a name prefix.
 	Agent string
+	Scope protocol.Scope
 }
 
 type principalKey struct{}
@@ -70,6 +71,42 @@ func (p Principal) CheckWrite(agent string) error {
 		return nil
 	}
 	return apierror.New(apierror.PermissionDenied, "token %s may write as %q, not as agent %.128q", p.TokenID, p.Agent, agent)
+}
+
+// ApplyScope makes the leader sign p's scope into the grant that message asks for, and removes from message a grant with another scope.
+// The log server then refuses the record, and the writer opens a new segment. That happens when a local proxy changes its token.
+func (p Principal) ApplyScope(message protocol.Message) {
+	if p.Access == Node {
+		return
+	}
+	switch message := message.(type) {
+	case *protocol.Append:
+		message.Grant = p.filterGrant(message.Grant)
+	case *protocol.QueryAppend:
+		message.Grant = p.filterGrant(message.Grant)
+	case *protocol.AcquireLog:
+		message.Scope = p.Scope
+	case *protocol.OpenSegment:
+		message.Scope = p.Scope
+	case *protocol.RelayRequest:
+		p.ApplyScope(message.Request)
+	}
+}
+
+func (p Principal) filterGrant(grant protocol.Grant) protocol.Grant {
+	if grant.GetScope() != p.Scope {
+		return nil
+	}
+	return grant
+}
+
+// CheckUnlimitedWrite returns an error unless p may do what affects every path. action completes "may not".
+func (p Principal) CheckUnlimitedWrite(action string) error {
+	if p.Scope.WritePrefixes != "" {
+		return apierror.New(apierror.PermissionDenied, "token %s may write only below %q, so it may not %s",
+			p.TokenID, p.Scope.ListWritePrefixes(), action)
+	}
+	return nil
 }
 
 // CheckMessage returns an error unless p may send message. Types that are not

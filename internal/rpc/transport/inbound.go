@@ -117,6 +117,7 @@ func (s *inboundStream) deliverMessages(messages []protocol.Message) error {
 			} else if err = s.checkAccess(message); errors.Is(err, ErrMessageDropped) {
 				continue
 			}
+			s.principal.ApplyScope(message)
 			others = append(others, message)
 			if sized, hasPayload := message.(protocol.Sized); hasPayload {
 				s.turnMessageCount += sized.GetPayloadSize() / payloadBytesPerMessage

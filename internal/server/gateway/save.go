@@ -158,6 +158,7 @@ func (s *saveService) encodeSave(ctx context.Context, target changeTarget, body 
 	s.reader.LoadDeltaBases(ctx, decoded.Files, reader.DefaultBaseTimeout)
 	// A save keeps its reservation while it waits for a predecessor, which may need that memory.
 	target.IsBacklogged = s.scheduler.isBacklogged() && !body.reservation.budget.hasWaiters()
+	target.Scope = auth.GetPrincipal(ctx).Scope
 	return s.saver.EncodeSave(target.Target, epoch, &decoded)
 }
 

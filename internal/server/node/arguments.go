@@ -24,7 +24,7 @@ func ParseQuery(request *http.Request, parameters []string) (url.Values, error) 
 		switch {
 		case !slices.Contains(parameters, name):
 			return nil, apierror.New(apierror.InvalidArgument, "unknown query parameter %.64q, expected one of %q", name, parameters)
-		case len(values) > 1:
+		case len(values) > 1 && name != writePrefixParameter:
 			return nil, apierror.New(apierror.InvalidArgument, "query parameter %s is given %d times", name, len(values))
 		case values[0] == "" && !slices.Contains(filterParameters, name):
 			return nil, apierror.New(apierror.InvalidArgument, "query parameter %s is empty; omit it to use its default", name)

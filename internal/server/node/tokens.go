@@ -83,12 +83,23 @@ func (p *process) acknowledgeRemoval(ctx context.Context) {
 	}
 }
 
+// writePrefixParameter is the only query parameter that may be repeated.
+const writePrefixParameter = "write_prefix"
+
 func (p *process) serveNewToken(writer http.ResponseWriter, request *http.Request) error {
-	query, err := ParseQuery(request, []string{"role", "agent"})
+	query, err := ParseQuery(request, []string{"role", "agent", "expires", writePrefixParameter})
 	if err = cmp.Or(err, RefuseBody(request)); err != nil {
 		return err
 	}
-	token, err := p.createToken(request.Context(), &protocol.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent")})
+	parsed := &protocol.TokenRequest{Role: query.Get("role"), Agent: query.Get("agent"), WritePrefixes: query[writePrefixParameter]}
+	if text := query.Get("expires"); text != "" {
+		lifetime, err := time.ParseDuration(text)
+		if err != nil || lifetime < time.Second {
+			return apierror.New(apierror.InvalidArgument, "expires is %.32q, expected a duration of at least 1s, such as 12h", text)
+		}
+		parsed.LifetimeSeconds = uint64((lifetime-1)/time.Second + 1)
+	}
+	token, err := p.createToken(request.Context(), parsed)
 	if err != nil {
 		return err
 	}
@@ -117,6 +128,13 @@ func (p *process) createToken(ctx context.Context, request *protocol.TokenReques
 	if err != nil {
 		return nil, err
 	}
-	p.Logger.Info("token created", "token_id", token.ID, "role", request.Role, "agent", request.Agent)
+	created, _ := auth.ParseToken(token.Token) // it is well-formed
+	if own, expiry := auth.GetPrincipal(ctx).Scope, created.Scope.ExpiryUnixSeconds; own.ExpiryUnixSeconds != 0 &&
+		(expiry == 0 || expiry > own.ExpiryUnixSeconds) {
+		return nil, apierror.New(apierror.PermissionDenied, "this admin token expires at %s, so it may create only tokens that expire by then",
+			own.GetExpiry().Format(time.RFC3339))
+	}
+	p.Logger.Info("token created", "token_id", token.ID, "role", request.Role, "agent", request.Agent,
+		"lifetime_seconds", request.LifetimeSeconds, "write_prefixes", request.WritePrefixes)
 	return new(protocol.IssuedToken(token)), nil
 }

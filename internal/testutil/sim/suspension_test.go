@@ -25,6 +25,8 @@ var suspensionMutations = []mutation{
 	{"suspension: a restart forgets it", suspensionsFile, "s.writeRow(store, []byte{prefixSuspensions}, &s.Suspensions)", ""},
 	{"suspension: it ends before the last cut", suspensionsFile, "live.AgentLog.Owner == 0 &&", "live.AgentLog.Owner == 0 && !live.Closed &&"},
 	{"suspension: the epoch continues", suspensionsFile, "log.Epoch+1,", "log.Epoch,"},
+	{"suspension: the epoch continues", "access/save/coordinator/lookup.go",
+		"if l.seeksOwner && log", "if l.seeksOwner && !log.IsSuspended && log"},
 }
 
 // suspender is an operator who suspends a pattern, waits for the last position, and resumes the pattern.

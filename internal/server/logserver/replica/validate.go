@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -21,7 +22,7 @@ type Validation struct {
 func (r *Replica) validateMessage(message protocol.Message) Validation {
 	switch message := message.(type) {
 	case *protocol.Append:
-		return Validation{validateRecord(&message.Record), r.hashKey.addRecord(&message.Record)}
+		return Validation{validateRecord(&message.Record, message.Grant.GetScope()), r.hashKey.addRecord(&message.Record)}
 	case *protocol.PulledRecords:
 		for _, run := range message.Runs {
 			for index := range run.Records {
@@ -41,7 +42,8 @@ func verifyChecksum(record *protocol.Record) error {
 	return nil
 }
 
-func validateRecord(record *protocol.Record) error {
+// validateRecord takes the scope of a grant whose MAC authorizeAppend verifies.
+func validateRecord(record *protocol.Record, scope protocol.Scope) error {
 	if err := verifyChecksum(record); err != nil {
 		return err
 	}
@@ -60,7 +62,7 @@ func validateRecord(record *protocol.Record) error {
 			return fmt.Errorf("path %q has content encoding %d, which only earlier releases wrote", operation.Path, operation.Encoding)
 		}
 	}
-	return header.CheckDirectoryCount()
+	return cmp.Or(scope.CheckExpiry(), scope.CheckPaths(header), header.CheckDirectoryCount())
 }
 
 // ValidateMessages returns one element for each message. It is too slow to run under a mutex, and is safe for concurrent use.

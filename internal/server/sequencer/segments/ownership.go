@@ -120,7 +120,7 @@ func (o *Ownership) proposeRequest(from protocol.Address, request *state.Command
 func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.AcquireLog, found foundLog) {
 	request := &state.Command{
 		Kind: state.CommandAcquire, Agent: message.Agent, Writer: message.Writer,
-		Gateway: message.Gateway, Epoch: message.Epoch, Generation: message.Generation, Lookup: found.lookup,
+		Gateway: message.Gateway, Epoch: message.Epoch, Generation: message.Generation, Lookup: found.lookup, Scope: message.Scope,
 	}
 	if !o.checkRequest(from, request) || o.mergeRetry(from, request) {
 		return
@@ -149,7 +149,7 @@ func (o *Ownership) handleAcquireLog(from protocol.Address, message *protocol.Ac
 func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.OpenSegment, found foundLog) {
 	request := &state.Command{
 		Kind: state.CommandOpen, Agent: message.Agent, Writer: message.Writer, Segment: message.Previous, End: message.End,
-		Lookup: found.lookup,
+		Lookup: found.lookup, Scope: message.Scope,
 	}
 	if !o.checkRequest(from, request) || o.mergeRetry(from, request) {
 		return
@@ -250,7 +250,7 @@ func (o *Ownership) sendLogState(to protocol.Address, request *state.Command, wa
 			if log.Last != nil {
 				respond.Closed = log.Last.Closed
 				if log.Last.Writer == request.Writer {
-					respond.Grant = protocol.SignGrant(o.GrantKey, &log.Last.Segment)
+					respond.Grant = protocol.SignScopedGrant(o.GrantKey, &log.Last.Segment, request.Scope)
 				}
 			}
 		}

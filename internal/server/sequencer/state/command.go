@@ -56,6 +56,8 @@ type Command struct {
 	// Lookup, which may be nil, spares Apply the read of the log of Agent.
 	Lookup *LogLookup
 	Agents []string
+	// Scope is never stored. The leader signs it into the grant of its response.
+	Scope protocol.Scope
 
 	// Segment is closed at end. In CommandOpen it is the writer's previous segment, or 0.
 	Segment  protocol.SegmentID
