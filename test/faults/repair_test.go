@@ -160,7 +160,9 @@ func TestRejoinedNodeKeepsItsNewID(t *testing.T) {
 	require.NoError(t, os.WriteFile(notesPath, nil, 0o600))
 	server.Kill()
 	bed.waitForReplacement(server)
-	bed.restartAndWait(server)
+	bed.Stop()
+	bed.Resume() // its view has the removal
+	bed.restartAndWait()
 	require.FileExists(t, notesPath)
 
 	// A restore from copies deletes the state file, and the cluster file has the former ID.

@@ -36,7 +36,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 		recordView(view)
 		nodeCount := 0
 		for _, member := range view.Nodes {
-			if !cluster.IsSameHost(member.Host, host) || member.Removed {
+			if !cluster.IsSameHost(member.Host, host) || !view.ShouldRun(member) {
 				continue
 			}
 			nodeCount++

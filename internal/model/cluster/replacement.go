@@ -10,7 +10,7 @@ import (
 // But if it returns, it rejoins under its name, with a new ID and an empty directory.
 type Replacement struct {
 	Node NodeID `json:"node"`
-	// IsVacant means that no spare has taken its duty yet. Only an indexer is drained without one.
+	// IsVacant means that no spare has taken its duty yet. Only indexers and gateways are drained without one.
 	IsVacant bool `json:"vacant,omitempty"`
 }
 
@@ -33,6 +33,9 @@ func (v *View) IsReplaced(id NodeID) bool {
 	_, found := v.FindReplacement(id)
 	return found
 }
+
+// ShouldRun reports whether a launcher starts node: it is a member, or may rejoin.
+func (v *View) ShouldRun(node Node) bool { return !node.Removed || v.IsReplaced(node.ID) }
 
 // DeleteReplacement makes the removal of a node final.
 func (v *View) DeleteReplacement(id NodeID) {

@@ -13,6 +13,7 @@ var repairMutations = []mutation{
 	{"a dead group keeps its slots", sequencerDirectory + "reconcile/repair.go",
 		"if len(peers) == 0 {", "if len(peers) == 0 {\nreturn false\n} else if false {"},
 	{"a group with one member stays", sequencerDirectory + "reconcile/repair.go", "return isSmallLoss &&", "return false && isSmallLoss &&"},
+	{"a dead spare stays", sequencerDirectory + "reconcile/repair.go", "case view.IsReserve(node):", "case false:"},
 	{"a full disk is no failure", sequencerDirectory + "reconcile/repair.go", "peer.Health.DiskNearlyFull && node.Role", "false && node.Role"},
 	{"a sole survivor is not copied", sequencerDirectory + "reconcile/repair.go", "if isHealthy {", "if true {"},
 	{"a sole survivor's copies close its segments", sequencerDirectory + "segments/recovery.go",

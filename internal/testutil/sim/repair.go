@@ -12,7 +12,8 @@ import (
 
 // repairFaults each begin at a clean status. They require what the repair promises during the failure, and then end it.
 var repairFaults = []func(*simulation){
-	injectZoneLoss, injectZoneLoss, injectMachineLoss, injectMachineLoss, injectFullDisk, injectGroupLoss, injectSoleSurvivor, injectFlapping,
+	injectZoneLoss, injectZoneLoss, injectMachineLoss, injectMachineLoss, injectIdleNodeLoss,
+	injectFullDisk, injectGroupLoss, injectSoleSurvivor, injectFlapping,
 }
 
 // runWithRepair is Run for a cluster of three zones, in which no operator removes or moves anything.
@@ -104,6 +105,19 @@ func injectMachineLoss(s *simulation) {
 	}
 	s.addSpareFor(lost)
 	s.waitForRemoval(lost, "of a destroyed machine")
+}
+
+// injectIdleNodeLoss destroys a spare, or one of three gateways. The status must become clean without a new machine.
+func injectIdleNodeLoss(s *simulation) {
+	hasSurplusGateway := len(s.newestView.ListNodes(cluster.Gateway)) > cluster.MinGroupHostCount
+	idle := filterProcesses(s.listMembers(), func(p *process) bool {
+		return p.getMember().Spare || p.role == cluster.Gateway && hasSurplusGateway
+	})
+	if len(idle) > 0 {
+		lost := drawElement(s, idle)
+		lost.destroy()
+		s.waitForRemoval(lost, "of a node without a duty")
+	}
 }
 
 func (p *process) hasID(id cluster.NodeID) bool { return p.address.GetNode() == id }

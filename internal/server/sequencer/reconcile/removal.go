@@ -32,6 +32,10 @@ type RemovalPlanner struct {
 func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.ControlRequest) (err error) {
 	node, found := view.FindNodeByName(request.Name)
 	wasReplaced := view.IsReplaced(node.ID)
+	isRecomputable := node.Role == cluster.Indexer || node.Role == cluster.Resolver || node.Role == cluster.Aggregator
+	if isRecomputable && !node.Removed && !view.IsReserve(node) && !view.IsDraining(node.ID) {
+		_, _ = p.activateSpare(view, node) // without a spare, the role shrinks
+	}
 	switch view.DeleteReplacement(node.ID); {
 	case node.Removed && wasReplaced:
 	case node.Removed:

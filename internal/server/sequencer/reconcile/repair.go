@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
@@ -45,6 +46,7 @@ func (r *Repairer) repair() {
 			hasMovedVoter = r.planMove(plan, node) == nil && isVoter || hasMovedVoter
 		}
 	}
+	failed = append(failed, r.retireIdleNodes(plan)...)
 	if len(plan.moves) == 0 && !r.fillVacancy(plan) && !r.restoreZoneTolerance(plan) {
 		return
 	}
@@ -154,9 +156,34 @@ func (r *Repairer) mayShrink(view *cluster.View, leaving cluster.Node) bool {
 		len(view.ListHosts(peers)) < cluster.MinGroupHostCount && len(view.ListHosts(running)) >= cluster.MinGroupHostCount
 }
 
+// retireIdleNodes removes the spares that are long down, and such gateways while others run on two hosts. Nothing depends on them.
+func (r *Repairer) retireIdleNodes(plan *repairPlan) (retired []cluster.Node) {
+	view := plan.view
+	for _, node := range r.State.View.Nodes {
+		if node.Removed || view.IsDraining(node.ID) || !r.Peers.IsDown(node.ID) ||
+			!r.hasFailedFor(node, max(2*r.ReplaceAfter, liveness.LongDownTimeout)) {
+			continue
+		}
+		switch {
+		case view.IsReserve(node):
+			markRemoved(view, node.ID)
+		case node.Role == cluster.Gateway && len(view.ListHosts(r.planner.listRunningPeers(view, node))) >= cluster.MinGroupHostCount:
+			view.Drains = append(view.Drains, cluster.Drain{Node: node.ID})
+		default:
+			continue
+		}
+		view.Replacements = append(view.Replacements, cluster.Replacement{Node: node.ID, IsVacant: !node.Spare})
+		plan.moves, retired = append(plan.moves, move{leaving: node.ID}), append(retired, node)
+	}
+	return retired
+}
+
 // fillVacancy activates a spare for an indexer that was drained without one. The groups' plan then assigns it.
 func (r *Repairer) fillVacancy(plan *repairPlan) bool {
-	index := slices.IndexFunc(plan.view.Replacements, func(entry cluster.Replacement) bool { return entry.IsVacant })
+	index := slices.IndexFunc(plan.view.Replacements, func(entry cluster.Replacement) bool {
+		replaced, _ := plan.view.FindNode(entry.Node)
+		return entry.IsVacant && replaced.Role == cluster.Indexer
+	})
 	if index < 0 {
 		return false
 	}

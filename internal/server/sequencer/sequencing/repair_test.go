@@ -160,3 +160,26 @@ func TestFullResolverIsReplacedOnlyByASpareWithRoom(t *testing.T) {
 	h.advanceTime(time.Second)
 	require.Contains(t, h.views.Get().ListResolvers(), spare)
 }
+
+func TestSpareTakesOverFromARemovedIndexer(t *testing.T) {
+	h := newHarness(t, 1)
+	spare := h.addSpare("indexer-2", "")
+	require.Equal(t, []cluster.NodeID{indexerID}, h.views.Get().GetSlotOwner(0).ListIndexers())
+	h.drainNode("indexer-1")
+	require.Equal(t, []cluster.NodeID{spare}, h.views.Get().GetSlotOwner(0).Members)
+}
+
+func TestDeadSpareAndSurplusGatewayAreNoLastingProblem(t *testing.T) {
+	h := newHarness(t, 1)
+	second, third, spare := h.addNode("gateway-2", nil), h.addNode("gateway-3", nil), h.addSpare("logserver-4", "")
+	h.stopNode(third)
+	h.stopNode(spare)
+	h.advanceTime(2*h.replaceAfter + 2*time.Second)
+	require.Empty(t, h.listProblems())
+	require.Equal(t, []string{"gateway-3", "logserver-4"}, h.waitForLeader().GetStatus().ReplacedNodes)
+	h.stopNode(second)
+	h.advanceTime(3 * h.replaceAfter)
+	require.Contains(t, h.listProblems(), "gateway-2 is down")
+	require.False(t, h.rejoinNode(third).Spare)
+	require.True(t, h.rejoinNode(spare).Spare)
+}
