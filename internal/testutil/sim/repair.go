@@ -212,7 +212,7 @@ func injectFlapping(s *simulation) {
 		flapping := findNewest()
 		restart := crashProcesses(flapping)
 		s.runUntil(s.now + 2*s.scenario.replaceAfter + 3*time.Second)
-		if s.newestView.IsReplaced(flapping.address.GetNode()) {
+		if flapping.shard != 0 && s.newestView.IsReplaced(flapping.address.GetNode()) {
 			replacementCount++
 		}
 		restart()

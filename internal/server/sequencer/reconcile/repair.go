@@ -161,7 +161,7 @@ func (r *Repairer) retireIdleNodes(plan *repairPlan) (retired []cluster.Node) {
 	view := plan.view
 	for _, node := range r.State.View.Nodes {
 		if node.Removed || view.IsDraining(node.ID) || !r.Peers.IsDown(node.ID) ||
-			!r.hasFailedFor(node, max(2*r.ReplaceAfter, liveness.LongDownTimeout)) {
+			!r.hasFailedFor(node, max(2*r.budget.computeDelay(node), liveness.LongDownTimeout)) {
 			continue
 		}
 		switch {

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"slices"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
@@ -27,12 +28,15 @@ func (b *repairBudget) recordFailure(node cluster.Node) {
 	b.failureCounts[node.Name]++
 }
 
-// isStable reports whether spare has been healthy for ReplaceAfter, doubled for each repeated failure.
+// computeDelay returns ReplaceAfter, doubled for each repeated failure of node.
+func (b *repairBudget) computeDelay(node cluster.Node) time.Duration {
+	return b.ReplaceAfter << min(max(b.failureCounts[node.Name]-1, 0), maxBackoffShift)
+}
+
+// isStable reports whether spare has been healthy for its delay.
 // Only a repeated failure keeps it from replacing a node that no longer works.
 func (b *repairBudget) isStable(spare cluster.Node, replacesHealthyNode bool) bool {
-	repeatCount := max(b.failureCounts[spare.Name]-1, 0)
-	minUptime := b.ReplaceAfter << min(repeatCount, maxBackoffShift)
-	return repeatCount == 0 && !replacesHealthyNode || b.Peers.GetPeer(spare.ID).GetUptime() >= minUptime
+	return b.failureCounts[spare.Name] <= 1 && !replacesHealthyNode || b.Peers.GetPeer(spare.ID).GetUptime() >= b.computeDelay(spare)
 }
 
 // admitsMove reports whether leaving may be replaced now. A shard with one survivor, and a group with none, do not wait.
