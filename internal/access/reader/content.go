@@ -140,7 +140,7 @@ func acquireDecodePermit(fileCount int) (release func()) {
 func (r *Reader) queryFiles(ctx context.Context, at protocol.PositionSelector, queries []protocol.FileQuery) (uint64, []File, error) {
 	cached := make([]content.Base, len(queries))
 	for index := range queries {
-		cached[index] = r.cache.FindCached(content.Name{Path: queries[index].Path})
+		cached[index] = r.cache.FindBase(content.Name{Path: queries[index].Path})
 		queries[index].CachedVersion = cached[index].Version
 	}
 	files, decodeErrors := make([]File, len(queries)), make([]error, len(queries))

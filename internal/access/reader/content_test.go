@@ -105,6 +105,24 @@ func TestReadIsOneRequestForOnlyWhatTheCacheLacks(t *testing.T) {
 	}
 }
 
+func TestReadAfterAConflictIsADeltaDespiteEviction(t *testing.T) {
+	group, reader := newFakeGroup(t)
+	data := bytes.Repeat([]byte("a line\n"), 5000)
+	cache := content.NewCache(len(data) * 3 / 2) // the put's content evicts its base
+	reader = reader.WithCache(cache)
+	group.saveFile(data)
+	for attempt := range 3 {
+		file, err := reader.ReadLatestFile(t.Context(), "a")
+		require.NoError(t, err)
+		require.Equal(t, data, file.Content)
+		require.EqualValues(t, 1, group.partCount.Swap(0), "parts in read %d", attempt)
+		cache.AppendEncoded(nil, "loser", &change.Operation{Path: "a", BaseVersion: file.Version}, append(file.Content, "loser"...))
+		cache.ReleaseBase("a", file.Version)
+		data = fmt.Appendln(data, "winner", attempt)
+		group.saveFile(data)
+	}
+}
+
 func TestAlteredEntryNeverBecomesADeltaBase(t *testing.T) {
 	group, reader := newFakeGroup(t)
 	first, second := group.saveFile(bytes.Repeat([]byte("a"), 20_000)), group.saveFile(bytes.Repeat([]byte("b"), 20_000))

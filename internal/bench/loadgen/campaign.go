@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/civet-labs/cutlog/internal/model/content"
 )
 
 const (
@@ -39,6 +41,10 @@ func newCampaign(stream *saveStream, firstAgent int) *campaign {
 	b, random, agents := stream.benchmark, rand.New(globalSource{}), newPopulation(firstAgent, len(stream.agents))
 	c := &campaign{stream: stream, tasks: newTaskGenerator(&b.config, b.corpus, random), starts: newReadMeter(&b.config)}
 	c.lifetime, c.stop = context.WithCancel(context.Background())
+	if b.config.Connections != ConnectionsShared {
+		// With one process's limit, overloaded agents would evict each other's delta bases. The permits bound what they retain.
+		content.RaiseRetentionLimit(len(stream.agents))
+	}
 	for index, agent := range stream.agents {
 		weight := agents.computePeakWeight(index)
 		peakRate := weight * stream.meter.schedule.getPeakRate() / float64(len(stream.agents))

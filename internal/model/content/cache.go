@@ -142,7 +142,7 @@ func (c Cache) Clear() {
 	retainedBases.bases.Purge()
 }
 
-// FindCached looks up name for a read.
+// FindCached looks up name, without the retained content.
 func (c Cache) FindCached(name Name) Base {
 	if c.IsEnabled() {
 		if description, found := c.storage.names.findDescription(nameKey{c.scope, name}); found {
@@ -154,10 +154,10 @@ func (c Cache) FindCached(name Name) Base {
 	return Base{}
 }
 
-// FindBase is FindCached for a save. It also finds evicted content that AddFile has retained.
+// FindBase is FindCached, but it also finds evicted content that AddFile or AppendEncoded has retained.
 func (c Cache) FindBase(name Name) Base {
 	base := c.FindCached(name)
-	if base.Data == nil && name.Version != 0 && c.IsEnabled() {
+	if base.Data == nil && name.Path != "" && name.Sequence == 0 && c.IsEnabled() {
 		return retainedBases.findBase(nameKey{c.scope, name})
 	}
 	return base
@@ -182,7 +182,9 @@ func (c Cache) addContent(hash change.Hash, data []byte) []byte {
 
 func (c Cache) addVersion(path string, description Description) {
 	c.storage.names.setDescription(nameKey{c.scope, Name{Path: path, Version: description.Version}}, description)
-	c.storage.names.setDescription(nameKey{c.scope, Name{Path: path}}, description)
+	pathKey := nameKey{c.scope, Name{Path: path}}
+	c.storage.names.setDescription(pathKey, description)
+	retainedBases.releaseBase(pathKey)
 }
 
 // AddFile stores a copy of file, which a read of path has returned, and retains it for one ReleaseBase.

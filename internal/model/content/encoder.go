@@ -30,6 +30,10 @@ func (c Cache) AppendEncoded(body []byte, writer string, operation *change.Opera
 	var saved SavedFile
 	if c.IsEnabled() && IsDeltaSize(len(data)) {
 		base := c.FindBase(NameBase(writer, operation.Path, operation.BaseVersion, operation.BaseSequence))
+		if base.Version != 0 {
+			// After a conflict the writer reads the path again. Until then, or until the put applies, eviction must not make that read whole.
+			retainedBases.replaceBase(nameKey{c.scope, Name{Path: operation.Path}}, base)
+		}
 		saved = SavedFile{Path: strings.Clone(operation.Path), hash: operation.SHA256}
 		delta := encodeDelta(base.Data, data)
 		if chain := base.Chain.addDelta(len(delta)); delta != nil && !chain.exceedsLogLimit(len(data)) {

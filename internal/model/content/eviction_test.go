@@ -34,6 +34,30 @@ func TestBaseOfASlowEditOutlastsOtherEdits(t *testing.T) {
 	require.Nil(t, cache.FindBase(Name{Path: "file", Version: 1}).Data, "the save releases its base")
 }
 
+func TestBaseOfAPutIsRetainedUntilItAppliesOrItsPathIsRead(t *testing.T) {
+	const fileBytes = 8 << 10
+	cache := NewCache(fileBytes / 2) // holds no content, so every hit is a retained base
+	readFile := func(version uint64) {
+		cache.AddFile("file", Base{Description{Version: version}, make([]byte, fileBytes)})
+	}
+	saveEdit := func(version uint64) SavedFile {
+		_, saved := cache.AppendEncoded(nil, "agent", &change.Operation{Path: "file", BaseVersion: version}, make([]byte, fileBytes+1))
+		cache.ReleaseBase("file", version)
+		return saved
+	}
+	getRetainedVersion := func() uint64 { return cache.FindBase(Name{Path: "file"}).Version }
+	readFile(1)
+	readFile(2)
+	saveEdit(1)
+	require.EqualValues(t, 1, getRetainedVersion())
+	saveEdit(2)
+	require.EqualValues(t, 2, getRetainedVersion())
+	readFile(3)
+	require.Zero(t, getRetainedVersion(), "after a read")
+	cache.NameByVersion([]SavedFile{saveEdit(3)}, 4)
+	require.Zero(t, getRetainedVersion(), "after the put has applied")
+}
+
 func TestReadsWithoutSavesAreDroppedOldestFirst(t *testing.T) {
 	const byteLimit, fileBytes, readCount = 1 << 20, 100_000, 100
 	list := newRetentionList(byteLimit)
