@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // The calls that read slots.
 var (
 	ReadStateCall       = defineCall[ReadState, State](40, "ReadState", getPointProfile)
@@ -23,6 +25,8 @@ func getFilesProfile(request *ReadFiles) Profile {
 		profile = getPageProfile(request)
 	}
 	profile.LoadsContent = true
+	isCached := func(file FileQuery) bool { return file.CachedVersion != 0 }
+	profile.IsRepeat = profile.Class == PointClass && slices.ContainsFunc(request.Files, isCached)
 	return profile
 }
 

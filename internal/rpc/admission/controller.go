@@ -126,9 +126,10 @@ func (c *Controller) GetStatistics(class protocol.Class) Statistics {
 func (c *Controller) Submit(task *Task) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	client, key := task.Client, flowKey{task.Class, task.Flow}
+	client := task.Client
+	key := flowKey{task.Class, task.Flow, task.IsRepeat && client.passCount < maxPassCount && c.classes[task.Class].readyFlows.Len() > 0}
 	if task.flow = client.flows[key]; task.flow == nil {
-		task.flow = new(flow)
+		task.flow = &flow{key: key}
 	}
 	c.classes[task.Class].SubmittedCount++
 	if !c.chargeRequest(task, task.RequestBytes) {
@@ -137,7 +138,9 @@ func (c *Controller) Submit(task *Task) error {
 	if client.flows == nil {
 		client.flows = map[flowKey]*flow{}
 	}
-	client.flows[key] = task.flow
+	if client.flows[key] = task.flow; key.isPassing {
+		client.passCount++
+	}
 	c.enqueueTask(task, min(firstStepPriority+int(task.Step), lastStepPriority))
 	c.startTasks()
 	return nil
@@ -240,7 +243,7 @@ func (c *Controller) chargeRequest(task *Task, byteCount int) bool {
 func (c *Controller) releaseRequest(task *Task) {
 	c.classes[task.Class].RequestBytes -= task.chargedBytes
 	if task.flow.requestBytes -= task.chargedBytes; task.flow.requestBytes == 0 {
-		delete(task.Client.flows, flowKey{task.Class, task.Flow})
+		delete(task.Client.flows, task.flow.key)
 	}
 }
 
@@ -259,7 +262,7 @@ func (c *Controller) enqueueTask(task *Task, priority int) {
 	task.moveToBack(&task.flow.queues[priority], task)
 	class.QueuedCount++
 	if task.flow.queuedCount++; task.flow.queuedCount == 1 {
-		task.flow.moveToBack(&class.readyFlows, task.flow)
+		task.flow.joinReadyFlows(class)
 	}
 }
 
@@ -312,7 +315,10 @@ func (c *Controller) serveNextFlow(class *classState) {
 		return
 	}
 	if c.dequeueTask(task); next.queuedCount > 0 {
-		class.readyFlows.MoveToBack(next.element)
+		next.joinReadyFlows(class)
+	}
+	if !next.key.isPassing && task.resumed == nil {
+		task.Client.passCount = max(task.Client.passCount-1, 0)
 	}
 	c.reserveResponse(task, task.ResponseBytes)
 	c.startTask(task)

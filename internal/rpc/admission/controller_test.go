@@ -73,6 +73,23 @@ func TestFlowsTakeTurns(t *testing.T) {
 	})
 }
 
+func TestRepeatedReadsPassABacklogButAtMostDoubleAShare(t *testing.T) {
+	runHarness(t, func(h *harness) {
+		var other, repeating Client
+		running, first, second := h.submitTask(&other), h.submitTask(&other), h.submitTask(&other)
+		submitRepeat := func() *Task { return h.submitTask(&repeating, func(task *Task) { task.IsRepeat = true }) }
+		expected := []*Task{running}
+		for range maxPassCount {
+			expected = append(expected, submitRepeat())
+		}
+		h.requireOrder(append(expected, first, submitRepeat(), second)...)
+
+		running, first = h.submitTask(&other), h.submitTask(&other)
+		earned, unearned := submitRepeat(), submitRepeat()
+		h.requireOrder(running, earned, first, unearned)
+	})
+}
+
 func TestLaterStepsRunFirstAndStaleTasksLast(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var client Client

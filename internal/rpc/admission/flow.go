@@ -18,6 +18,11 @@ const (
 	resumedPriority   = 4
 )
 
+// A repeated read passes the other flows. If it waited, the other files of its edit would be stale again, and edits that
+// never apply would displace all others (journal/overloaded-group.md). A client can be ahead by maxPassCount such reads,
+// and makes up for one with each that takes its turn. So it gets at most twice its share.
+const maxPassCount = 16
+
 // Client is the state of one connection. The zero value is ready for use.
 type Client struct {
 	flows map[flowKey]*flow
@@ -25,11 +30,14 @@ type Client struct {
 	responseBytes int
 	// blockedFlows wait for responseBytes to fall.
 	blockedFlows list.List
+	passCount    int
 }
 
 type flowKey struct {
 	class protocol.Class
 	id    uint64
+	// isPassing selects the flow of the tasks that pass the other flows.
+	isPassing bool
 }
 
 // listPosition is the membership of a value in at most one list.
@@ -43,6 +51,18 @@ func (p *listPosition) moveToBack(destination *list.List, value any) {
 	p.list, p.element = destination, destination.PushBack(value)
 }
 
+// joinReadyFlows gives f, which has queued tasks, the last turn, or the first if its tasks pass.
+func (f *flow) joinReadyFlows(class *classState) {
+	if f.list != &class.readyFlows {
+		f.moveToBack(&class.readyFlows, f)
+	}
+	if f.key.isPassing {
+		class.readyFlows.MoveToFront(f.element)
+	} else {
+		class.readyFlows.MoveToBack(f.element)
+	}
+}
+
 func (p *listPosition) leaveList() {
 	if p.list != nil {
 		p.list.Remove(p.element)
@@ -54,6 +74,7 @@ func (p *listPosition) leaveList() {
 // queued tasks, it is in its class's readyFlows or its client's blockedFlows.
 type flow struct {
 	listPosition
+	key          flowKey
 	queues       [resumedPriority + 1]list.List
 	queuedCount  int
 	requestBytes int

@@ -3,7 +3,6 @@ package admission
 import (
 	"context"
 	"math"
-	"time"
 )
 
 // A client gets no turn while its unwritten responses reach maxClientResponseBytes, or 1/clientShareDivisor of the free
@@ -80,7 +79,7 @@ func (c *Controller) reserveResponse(task *Task, byteCount int) {
 	}
 	for client.responseBytes < maxClientResponseBytes && client.blockedFlows.Len() > 0 {
 		blocked := client.blockedFlows.Front().Value.(*flow)
-		blocked.moveToBack(&c.classes[blocked.findNextTask(time.Now()).Class].readyFlows, blocked)
+		blocked.joinReadyFlows(&c.classes[blocked.key.class])
 	}
 }
 

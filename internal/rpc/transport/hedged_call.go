@@ -48,9 +48,9 @@ var classPolicies = [protocol.ClassCount]struct {
 
 // latencyKey identifies calls of similar latency.
 type latencyKey struct {
-	call       protocol.CallID
-	class      protocol.Class
-	isLongPoll bool
+	call                 protocol.CallID
+	class                protocol.Class
+	isLongPoll, isRepeat bool
 }
 
 // candidate is a node that can serve a hedgedCall.
@@ -96,7 +96,7 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 		c.dialer.RefreshView()
 		return nil, apierror.New(apierror.Unavailable, "no node in the cluster view serves %s", c.name)
 	}
-	c.latency = c.dialer.getLatency(latencyKey{c.request.Call, c.profile.Class, c.profile.IsLongPoll})
+	c.latency = c.dialer.getLatency(latencyKey{c.request.Call, c.profile.Class, c.profile.IsLongPoll, c.profile.IsRepeat})
 	defer c.cancelAttempts()
 	timer := time.NewTimer(maxCheckInterval)
 	defer timer.Stop()
@@ -302,7 +302,11 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 			winner.link.updateState(func() { winner.link.recordTimeliness(isLate) })
 		}
 		if winner.wasConnected && isPointRead {
-			winner.link.updateState(func() { winner.link.latency, winner.link.latencyAt = latency, now })
+			winner.link.updateState(func() {
+				if !c.profile.IsRepeat || latency > winner.link.getLatency(now, slowPeriod) { // it may have passed a backlog
+					winner.link.latency, winner.link.latencyAt = latency, now
+				}
+			})
 			c.connectStandby(winner, latency)
 		}
 	}
@@ -314,11 +318,13 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 		if loser := other.running; loser != nil && loser.link != nil {
 			peer := loser.link
 			peer.updateState(func() {
+				age := now.Sub(loser.startedAt)
 				if loser.startedAt.Before(winner.startedAt) {
-					peer.slowUntil, peer.isSuspect = now.Add(slowPeriod), peer.receivedAt.Before(loser.startedAt)
+					// In a group that is late as a whole, every loser is silent, and would stay suspect while its calls are cancelled.
+					peer.isSuspect = peer.receivedAt.Before(loser.startedAt) && age >= 2*now.Sub(winner.startedAt)
+					peer.slowUntil = now.Add(slowPeriod)
 					peer.recordTimeliness(true)
 				}
-				age := now.Sub(loser.startedAt)
 				if winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {
 					peer.latency, peer.latencyAt = age, now // a hedge that lost delays the next one
 				}

@@ -26,6 +26,16 @@ func newGroupCall(t *testing.T, now time.Time, latencies ...time.Duration) *hedg
 	return call
 }
 
+func TestOvertakenNodeIsSuspectOnlyIfTheWinnerWasFarFaster(t *testing.T) {
+	now := time.Now()
+	for winnerLatency, isExpectedSuspect := range map[time.Duration]bool{time.Millisecond: true, time.Second: false} {
+		call := newGroupCall(t, now, 0, 0)
+		call.candidates[0].running = &attempt{link: call.findLink(1), startedAt: now.Add(-winnerLatency - 20*time.Millisecond)}
+		call.recordWinner(now, &attempt{link: call.findLink(2), startedAt: now.Add(-winnerLatency)}, false)
+		require.Equal(t, isExpectedSuspect, call.findLink(1).getState().isSuspect)
+	}
+}
+
 func TestHedgeWaitsOnlyIfTheAlternativeIsLateToo(t *testing.T) {
 	now := time.Now()
 	delays := map[time.Duration]time.Duration{time.Millisecond: 20 * time.Millisecond, time.Second: 3 * time.Second}
