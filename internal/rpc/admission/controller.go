@@ -89,8 +89,9 @@ type Statistics struct {
 
 type classState struct {
 	Statistics
-	limits     Limits
-	readyFlows list.List
+	limits                   Limits
+	readyFlows, passingFlows list.List
+	consecutivePassCount     int
 	// loadedTasks hold memory that others may wait for. So they resume before any flow, even if their client is blocked.
 	loadedTasks list.List
 	// deferredTasks wait for response memory, outside their flows. None fits while less than minRequiredBytes is free.
@@ -127,7 +128,7 @@ func (c *Controller) Submit(task *Task) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	client := task.Client
-	key := flowKey{task.Class, task.Flow, task.IsRepeat && client.passCount < maxPassCount && c.classes[task.Class].readyFlows.Len() > 0}
+	key := flowKey{task.Class, task.Flow, task.IsRepeat && client.passCount < maxPassCount && c.classes[task.Class].hasReadyFlows()}
 	if task.flow = client.flows[key]; task.flow == nil {
 		task.flow = &flow{key: key}
 	}
@@ -290,20 +291,20 @@ func (c *Controller) startTasks() {
 			c.dequeueTask(task)
 			c.startTask(task)
 		}
-		for class.readyFlows.Len() > 0 && class.RunningCount < class.limits.PermitCount {
+		for class.hasReadyFlows() && class.RunningCount < class.limits.PermitCount {
 			mustYield := hasHigherBacklog && (class.RunningCount > 0 || class.overtakenCount < startsPerLowerClassStart)
 			if mustYield {
 				break
 			}
 			c.serveNextFlow(class)
 		}
-		hasHigherBacklog = hasHigherBacklog || !class.limits.IsBacklogIgnored && class.readyFlows.Len() > 0
+		hasHigherBacklog = hasHigherBacklog || !class.limits.IsBacklogIgnored && class.hasReadyFlows()
 	}
 }
 
 // serveNextFlow gives the first ready flow its turn.
 func (c *Controller) serveNextFlow(class *classState) {
-	next, now := class.readyFlows.Front().Value.(*flow), time.Now()
+	next, now := class.selectNextFlow(), time.Now()
 	task := next.findNextTask(now)
 	if task.Client.responseBytes >= class.getClientLimit() {
 		next.moveToBack(&task.Client.blockedFlows, next)

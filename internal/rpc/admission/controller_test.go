@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,14 +77,17 @@ func TestFlowsTakeTurns(t *testing.T) {
 func TestRepeatedReadsPassABacklogButAtMostDoubleAShare(t *testing.T) {
 	runHarness(t, func(h *harness) {
 		var other, repeating Client
-		running, first, second := h.submitTask(&other), h.submitTask(&other), h.submitTask(&other)
 		submitRepeat := func() *Task { return h.submitTask(&repeating, func(task *Task) { task.IsRepeat = true }) }
-		expected := []*Task{running}
-		for range maxPassCount {
-			expected = append(expected, submitRepeat())
+		running, first, second := h.submitTask(&other), h.submitTask(&other), h.submitTask(&other)
+		repeats := make([]*Task, maxPassCount+1)
+		for index := range repeats {
+			repeats[index] = submitRepeat()
 		}
-		h.requireOrder(append(expected, first, submitRepeat(), second)...)
-
+		// The last repeat is beyond maxPassCount, and takes its turn between first and second.
+		h.requireOrder(slices.Concat(
+			[]*Task{running}, repeats[:2], []*Task{first}, repeats[2:4], repeats[maxPassCount:],
+			repeats[4:6], []*Task{second}, repeats[6:maxPassCount],
+		)...)
 		running, first = h.submitTask(&other), h.submitTask(&other)
 		earned, unearned := submitRepeat(), submitRepeat()
 		h.requireOrder(running, earned, first, unearned)

@@ -20,8 +20,8 @@ const (
 
 // A repeated read passes the other flows. If it waited, the other files of its edit would be stale again, and edits that
 // never apply would displace all others (journal/overloaded-group.md). A client can be ahead by maxPassCount such reads,
-// and makes up for one with each that takes its turn. So it gets at most twice its share.
-const maxPassCount = 16
+// and makes up for one with each that takes its turn. So it gets at most twice its share, and a turn takes at most three times as long.
+const maxPassCount, maxConsecutivePassCount = 16, 2
 
 // Client is the state of one connection. The zero value is ready for use.
 type Client struct {
@@ -51,16 +51,29 @@ func (p *listPosition) moveToBack(destination *list.List, value any) {
 	p.list, p.element = destination, destination.PushBack(value)
 }
 
-// joinReadyFlows gives f, which has queued tasks, the last turn, or the first if its tasks pass.
+// joinReadyFlows gives f, which has queued tasks, the last turn among the flows of its kind.
 func (f *flow) joinReadyFlows(class *classState) {
-	if f.list != &class.readyFlows {
-		f.moveToBack(&class.readyFlows, f)
-	}
+	ready := &class.readyFlows
 	if f.key.isPassing {
-		class.readyFlows.MoveToFront(f.element)
-	} else {
-		class.readyFlows.MoveToBack(f.element)
+		ready = &class.passingFlows
 	}
+	if f.list == ready {
+		ready.MoveToBack(f.element)
+	} else {
+		f.moveToBack(ready, f)
+	}
+}
+
+func (s *classState) hasReadyFlows() bool { return s.readyFlows.Len()+s.passingFlows.Len() > 0 }
+
+// selectNextFlow needs a ready flow.
+func (s *classState) selectNextFlow() *flow {
+	if s.passingFlows.Len() > 0 && (s.consecutivePassCount < maxConsecutivePassCount || s.readyFlows.Len() == 0) {
+		s.consecutivePassCount++
+		return s.passingFlows.Front().Value.(*flow)
+	}
+	s.consecutivePassCount = 0
+	return s.readyFlows.Front().Value.(*flow)
 }
 
 func (p *listPosition) leaveList() {
@@ -71,7 +84,7 @@ func (p *listPosition) leaveList() {
 }
 
 // flow is the unit of fairness: one caller's tasks of one class. While it has
-// queued tasks, it is in its class's readyFlows or its client's blockedFlows.
+// queued tasks, it is in its class's readyFlows or passingFlows, or its client's blockedFlows.
 type flow struct {
 	listPosition
 	key          flowKey
