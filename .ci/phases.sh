@@ -42,7 +42,10 @@ report_phases() {
 	done
 	echo "=== summary after $SECONDS s"
 	tail --quiet --lines 1 "$log_directory"/*.log
+	(cd "$log_directory" && grep --with-filename '^SLOW' -- *.log) || true
 	if ((${#failed_phases[@]} > 0)); then
+		# The nodes' logs follow each failed assertion, so the end of the output would lack it.
+		(cd "$log_directory" && grep --max-count 3 --after-context 10 --no-filename 'Error Trace:' -- *.log | cut -c -400) || true
 		(cd "$log_directory" && grep --with-filename --extended-regexp '^ *(--- FAIL|FAIL\s|panic: )' -- *.log) || true
 		echo "Failed phases: ${failed_phases[*]}. The logs are in $log_directory."
 		exit 1

@@ -1,8 +1,10 @@
-"""Reads the events of `go test -json`. Prints each package's result, and the output of failed and skipped tests."""
+"""Reads `go test -json`. Prints each package's result, the slow tests, and the output of failed and skipped ones."""
 
 import json
 import sys
 from collections import defaultdict
+
+SLOW_SECONDS = 90  # half of testcluster.Timeout
 
 
 def main() -> None:
@@ -15,6 +17,8 @@ def main() -> None:
             outputs[key].append(event["Output"])
         elif event["Action"] == "pass":
             outputs.pop(key, None)
+            if event.get("Elapsed", 0) > SLOW_SECONDS:
+                print("SLOW", *key, f"{event['Elapsed']:.0f} s", flush=True)
         elif event["Action"] in ("fail", "skip"):
             sys.stdout.writelines(outputs.pop(key, []))
     for unfinished in outputs.values():  # a panic or a timeout ended these tests

@@ -239,7 +239,7 @@ func TestRevertSkipsWhatItsPredecessorSavedAfterThePlan(t *testing.T) {
 var usesDeepPaths = flag.Bool("deep-paths", false, "divide the large revert by the limit of directories, which takes minutes")
 
 func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
-	f, ctx := startFixture(t), testcluster.NewContext(t)
+	f := startFixture(t)
 	// A change may have 8 MiB of paths, so 2,084 of these.
 	formatPath := func(directory string, index int) string {
 		return fmt.Sprintf("%s%s/%04d", directory, strings.Repeat("/"+strings.Repeat("d", 250), 16), index)
@@ -273,7 +273,7 @@ func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
 	head, arguments := f.GetHead(), []string{"revert", "--agent", "reverted", "--since", since}
 	command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: arguments, Environment: f.GetEnvironment()})
 	require.NoError(t, command.Start())
-	testcluster.WaitUntil(t, func() error { _, err := f.Store.GetChange(ctx, head+1); return err })
+	testcluster.WaitUntil(t, func() error { _, err := f.Store.GetChange(testcluster.NewContext(t), head+1); return err })
 	_, _ = command.Process.Kill(), command.Wait()
 
 	original[formatPath("old", 0)] = "an edit of a restored file"
@@ -281,7 +281,7 @@ func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
 	f.Run(arguments...)
 	require.Equal(t, original, f.readFiles())
 	var kinds []client.Kind
-	for published, err := range f.Store.ListHistory(ctx, client.HistoryFilter{Agent: "revert"}) {
+	for published, err := range f.Store.ListHistory(testcluster.NewContext(t), client.HistoryFilter{Agent: "revert"}) {
 		require.NoError(t, err)
 		for _, operation := range published.Operations {
 			kinds = append(kinds, operation.Kind)
