@@ -2,9 +2,13 @@
 package cputime
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 )
+
+// ProcessorLimit is GOMAXPROCS at the start of the process. A node lowers GOMAXPROCS while it needs fewer processors.
+var ProcessorLimit = runtime.GOMAXPROCS(0)
 
 // GetProcessTime returns the user and system time of all threads so far.
 func GetProcessTime() time.Duration {

@@ -8,36 +8,81 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
-const processorSampleInterval = 200 * time.Millisecond
+// With a second processor, each message also wakes a second thread, which finds no work. So a
+// quiet node runs on one, and then samples its load more often (journal/aligned-batches.md).
+const (
+	processorSampleInterval, quietSampleInterval = 200 * time.Millisecond, 50 * time.Millisecond
+	// A search or a build needs all of an indexer's processors at once.
+	indexerSampleInterval = 20 * time.Millisecond
+	// A node becomes quiet after quietSampleCount successive samples below quietCores, and stays so below busyCores.
+	quietCores, busyCores, quietSampleCount = 0.45, 0.75, 3
+	// A node is never quiet while a goroutine waits for maxQuietDelay, as behind a long computation or a read from the disk.
+	maxQuietDelay = 8 * time.Millisecond
+)
 
 // baseProcessorCounts has the roles whose work is short steps. With a processor for each core, every step
 // wakes another thread, whose caches are cold (journal/save-path.md). Sequencers and gateways need
 // theirs for the burst of a gateway's failover, which ends before a sample (journal/gateway-failover.md).
-var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 1, cluster.Sequencer: 8, cluster.LogServer: 4, cluster.Gateway: 16}
+var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 2, cluster.Sequencer: 8, cluster.LogServer: 4, cluster.Gateway: 16}
 
-// tuneProcessors keeps GOMAXPROCS at the role's base count, except while the node uses more.
-// It does nothing if the environment variable GOMAXPROCS is set.
-func tuneProcessors(ctx context.Context, role cluster.Role) {
-	base, limit := baseProcessorCounts[role], runtime.GOMAXPROCS(0)
-	if base == 0 || base >= limit || os.Getenv("GOMAXPROCS") != "" {
+// processorTuner selects GOMAXPROCS: 1 while the node is quiet, and otherwise from base to limit.
+type processorTuner struct {
+	count, base, limit int
+	role               cluster.Role
+	quietCount         int
+}
+
+func newProcessorTuner(role cluster.Role, limit int) *processorTuner {
+	base, hasBase := baseProcessorCounts[role]
+	if !hasBase || base > limit || os.Getenv("GOMAXPROCS") != "" {
+		base = limit
+	}
+	return &processorTuner{count: base, base: base, limit: limit, role: role}
+}
+
+func (t *processorTuner) addSample(usedCores float64, delay time.Duration) {
+	maxCores := quietCores
+	if t.count == 1 {
+		maxCores = busyCores
+	}
+	if t.quietCount++; t.role == cluster.Gateway || usedCores > maxCores || delay >= maxQuietDelay {
+		t.quietCount = 0
+	}
+	if t.quietCount >= quietSampleCount {
+		t.count = 1
+	} else {
+		t.count = min(max(selectProcessorCount(t.count, usedCores), t.base), t.limit)
+	}
+}
+
+func (t *processorTuner) getSampleInterval() time.Duration {
+	switch {
+	case t.count > 1:
+		return processorSampleInterval
+	case t.role == cluster.Indexer:
+		return indexerSampleInterval
+	}
+	return quietSampleInterval
+}
+
+// tuneProcessors sets GOMAXPROCS until ctx ends.
+func tuneProcessors(ctx context.Context, tuner *processorTuner) {
+	if tuner.limit == 1 {
 		return
 	}
-	defer runtime.SetDefaultGOMAXPROCS()
-	count, previousTime, previousUsage := base, time.Now(), cputime.GetProcessTime()
-	runtime.GOMAXPROCS(count)
-	ticker := time.NewTicker(processorSampleInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+	defer runtime.GOMAXPROCS(tuner.limit)
+	for previousTime, previousUsage := time.Now(), cputime.GetProcessTime(); ; {
+		runtime.GOMAXPROCS(tuner.count) // stops the world only if the count differs
+		dueTime := findFirstTick(tuner.getSampleInterval())
+		if !retry.Sleep(ctx, time.Until(dueTime)) {
 			return
 		}
+		runtime.Gosched() // a timer's goroutine passes the others
 		now, usage := time.Now(), cputime.GetProcessTime()
-		count = min(max(selectProcessorCount(count, float64(usage-previousUsage)/float64(now.Sub(previousTime))), base), limit)
-		runtime.GOMAXPROCS(count) // stops the world only if the count differs
+		tuner.addSample(float64(usage-previousUsage)/float64(now.Sub(previousTime)), now.Sub(dueTime))
 		previousTime, previousUsage = now, usage
 	}
 }

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 	"runtime"
-	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -25,15 +25,41 @@ func TestProcessorCountSettlesForEverySteadyLoad(t *testing.T) {
 	}
 }
 
-func TestIdleNodeRunsAtItsBaseProcessorCount(t *testing.T) {
+func TestOnlyAQuietNodeRunsOnOneProcessor(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	for role, base := range map[cluster.Role]int{cluster.LogServer: 4, cluster.Indexer: 32} {
+		tuner := newProcessorTuner(role, 32)
+		for _, endQuiet := range []func(){func() { tuner.addSample(0.8, 0) }, func() { tuner.addSample(0, maxQuietDelay) }} {
+			for range quietSampleCount {
+				require.Equal(t, base, tuner.count)
+				tuner.addSample(0.4, 0)
+			}
+			tuner.addSample(0.6, 0)
+			require.Equal(t, 1, tuner.count)
+			endQuiet()
+		}
+		require.Equal(t, base, tuner.count)
+	}
+	gateway := newProcessorTuner(cluster.Gateway, 32)
+	for range 2 * quietSampleCount {
+		gateway.addSample(0, 0)
+	}
+	require.Equal(t, 16, gateway.count)
+}
+
+func TestTunerSetsAndRestoresTheProcessorCount(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
-	ctx, cancel := context.WithCancel(t.Context())
-	var tuner sync.WaitGroup
-	defer tuner.Wait()
-	defer cancel()
-	tuner.Go(func() { tuneProcessors(ctx, cluster.LogServer) })
-	require.Eventually(t, func() bool {
-		return runtime.GOMAXPROCS(0) == baseProcessorCounts[cluster.LogServer]
-	}, time.Minute, time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		go tuneProcessors(ctx, newProcessorTuner(cluster.LogServer, 8))
+		synctest.Wait()
+		require.Equal(t, baseProcessorCounts[cluster.LogServer], runtime.GOMAXPROCS(0))
+		for runtime.GOMAXPROCS(0) != 1 {
+			time.Sleep(time.Second)
+		}
+		cancel()
+		synctest.Wait()
+		require.Equal(t, 8, runtime.GOMAXPROCS(0))
+	})
 }

@@ -2,13 +2,13 @@ package searcher
 
 import (
 	"context"
-	"runtime"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/civet-labs/cutlog/internal/platform/cputime"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -38,7 +38,7 @@ type scheduler struct {
 }
 
 func newScheduler() *scheduler {
-	processorCount := runtime.GOMAXPROCS(0)
+	processorCount := cputime.ProcessorLimit
 	permitCount := max(processorCount/2, 1)
 	return &scheduler{
 		processors: semaphore.NewWeighted(int64(permitCount)), permitCount: permitCount,
