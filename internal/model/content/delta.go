@@ -23,9 +23,9 @@ type delta struct {
 	// all of it lets a reader fetch the base in one round trip.
 	chain []change.Locator
 	// size is the length of the target.
-	size       uint64
-	compressed bool
-	// instructions is a zstd frame if compressed is set.
+	size uint64
+	// encoding is that of instructions, as if they were a whole file.
+	encoding     change.Encoding
 	instructions []byte
 }
 
@@ -65,7 +65,7 @@ func (d *baseDelta) Code(c *codec.Coder) {
 	if codec.Uint(c, &d.size); d.size > MaxDeltaFileBytes {
 		c.Fail("delta target has %d bytes, the limit is %d", d.size, MaxDeltaFileBytes)
 	}
-	c.Bool(&d.compressed)
+	codec.Uint(c, &d.encoding)
 	c.Bytes(&d.instructions)
 }
 
@@ -80,8 +80,10 @@ func (d *ChainDecoder) applyDelta(part Part) (err error) {
 	if err != nil {
 		return err
 	}
-	if parsed.compressed {
-		if d.instructions, err = decodeZstd(d.instructions, parsed.instructions, parsed.size); err != nil {
+	if parsed.encoding == change.EncodingLost {
+		return errMalformedInstructions
+	} else if parsed.encoding != change.EncodingRaw {
+		if d.instructions, err = decodeWholeFile(d.instructions, parsed.encoding, parsed.instructions, parsed.size); err != nil {
 			return err
 		}
 		parsed.instructions = d.instructions

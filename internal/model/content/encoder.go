@@ -88,6 +88,6 @@ func encodeDelta(base, data []byte) []byte {
 	if instructions == nil {
 		return nil
 	}
-	payload, isCompressed := appendSmallerForm(nil, instructions, appendZstd)
-	return codec.Append(nil, &baseDelta{size: uint64(len(data)), compressed: isCompressed, instructions: payload})
+	payload, encoding := appendWholeFile(make([]byte, 0, len(instructions)), instructions)
+	return codec.Append(nil, &baseDelta{size: uint64(len(data)), encoding: encoding, instructions: payload})
 }
