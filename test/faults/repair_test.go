@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -150,6 +151,60 @@ func TestSparesCopyASoleSurvivor(t *testing.T) {
 	bed.requireAllContentOn(servers[3], position)
 	bed.restartAndWait(slices.Delete(servers, 3, 4)...) // that check has killed all other log servers
 	require.NoError(t, saveFile(t, agent))
+}
+
+func TestStatusPrintsTheCommandThatGivesUpTwoLostMembers(t *testing.T) {
+	bed := startTestBed(t, "--spare-log-servers", "2", "--replace-after", replaceAfter)
+	bed.WaitUntilHealthy()
+	ctx, store := testcluster.NewContext(t), bed.Dial()
+	agent, err := store.OpenAgent(ctx, "open-during-the-failure")
+	require.NoError(t, err)
+	require.NoError(t, saveFile(t, agent))
+	killNodes(bed.ListNodes(cluster.LogServer)[:2]...)
+	waitForProblem(bed.Cluster, "logserver-1 is draining")
+	waitForProblem(bed.Cluster, "logserver-2 is draining")
+	var commands []string
+	testcluster.WaitUntil(t, func() error {
+		output := bed.Invoke(testcluster.Invocation{Arguments: []string{"status"}}).Stdout
+		match := regexp.MustCompile("cannot be recovered.*`(cutlog node remove .*)`").FindStringSubmatch(output)
+		if match == nil {
+			return fmt.Errorf("the status is %s", output)
+		}
+		commands = strings.Split(match[1], " && ")
+		return nil
+	})
+	for _, command := range commands {
+		bed.Run(strings.Fields(command)[1:]...)
+	}
+	bed.WaitUntilHealthy()
+	_, err = store.OpenAgent(ctx, agent.Name())
+	require.NoError(t, err)
+}
+
+func TestShardWithoutASpareIsRetiredAndFormedAgain(t *testing.T) {
+	bed := startTestBed(t, "--log-servers", "6", "--replace-after", replaceAfter)
+	running, dead := bed.startLoad(), bed.GetNode("logserver-6")
+	waitForSpareCount := func(expected int) {
+		bed.WaitForStatus(func(status *cluster.Status) error {
+			spares := slices.DeleteFunc(status.Nodes, func(node cluster.NodeStatus) bool { return !node.Spare })
+			if problems := testcluster.ListProblems(status); len(spares) != expected || len(problems) > 0 {
+				return fmt.Errorf("the status has %d spares, and the problems %q", len(spares), problems)
+			}
+			return nil
+		})
+	}
+	dead.Kill()
+	waitForSpareCount(2)
+	// Empty indexers can get that shard's content only from the archive.
+	bed.applyToRoles(restartEmpty, cluster.Indexer)
+	running.finish()
+	bed.Run("backup")
+	bed.verify()
+	running = bed.startLoad()
+	bed.restartAndWait(dead)
+	waitForSpareCount(0)
+	running.finish()
+	bed.verify()
 }
 
 func TestRejoinedNodeKeepsItsNewID(t *testing.T) {

@@ -46,3 +46,17 @@ func (v *View) DeleteReplacement(id NodeID) {
 func (v *View) IsReserve(node Node) bool {
 	return node.Spare && (node.Role != Resolver || slices.Contains(v.ReserveResolvers, node.ID))
 }
+
+// RetiredShards describes the shards that a repair has removed. Only the archive has their records.
+type RetiredShards struct {
+	// Count is the number of those that no new shard has replaced.
+	Count uint32 `json:"count"`
+	// MaxID keeps their IDs from being reused.
+	MaxID ShardID `json:"max_id"`
+}
+
+// Code implements codec.Value.
+func (r *RetiredShards) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Count)
+	codec.Uint(c, &r.MaxID)
+}

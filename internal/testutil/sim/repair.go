@@ -27,7 +27,8 @@ func runWithRepair(seed uint64, trace io.Writer) (Summary, error) {
 			}
 		}
 		s.waitForCleanStatus()
-		s.waitUntil("convergence after the repairs", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes, s.checkSlots, s.checkContents)
+		s.waitUntil("convergence after the repairs", s.computeConvergenceTimeout(), s.checkSaves, s.checkNodes, s.checkSlots, s.checkContents,
+			s.checkShardCount)
 	})
 }
 
@@ -42,10 +43,25 @@ func drawRepairScenario(s *simulation) scenario {
 	counts.Indexers, counts.Resolvers = 2+s.random.IntN(5), drawElement(s, []int{0, 2})
 	counts.SpareLogServers, counts.SpareSequencers, counts.SpareIndexers = s.random.IntN(4), s.random.IntN(3), s.random.IntN(3)
 	counts.SpareResolvers, counts.SpareAggregators = s.random.IntN(counts.Resolvers/2+1), s.random.IntN(counts.Aggregators/2+1)
-	if s.drawChance(0.3) {
-		drawn.addArchive(s)
+	if s.drawChance(0.4) {
+		if drawn.addArchive(s); s.drawChance(0.5) { // a shard can then be retired
+			counts.LogServers, counts.SpareLogServers = 2*cluster.ReplicaCount, 0
+		}
 	}
 	return drawn
+}
+
+// checkShardCount requires a new shard for each retired one.
+func (s *simulation) checkShardCount() error {
+	spares := filterProcesses(s.listMembers(), func(p *process) bool { return p.role == cluster.LogServer && p.getMember().Spare })
+	zones := map[string]bool{}
+	for _, p := range spares {
+		zones[p.zone] = true
+	}
+	if count := len(s.newestView.Shards); count < len(s.initialView.Shards) && len(zones) == cluster.MinZoneCount {
+		return fmt.Errorf("the cluster has %d shards, and %d spares", count, len(spares))
+	}
+	return nil
 }
 
 func (s *simulation) waitForCleanStatus() {
@@ -90,7 +106,7 @@ func (s *simulation) addSpareFor(p *process) {
 
 // injectMachineLoss destroys a node for good. The new machine joins before or after its replacement.
 func injectMachineLoss(s *simulation) {
-	lost := drawElement(s, s.listServingNodes())
+	lost := drawElement(s, []*process{drawElement(s, s.listServingNodes()), s.getNode(drawElement(s, s.newestView.Shards).Members[0])})
 	lost.destroy()
 	s.requireService("without " + lost.name)
 	if lost.role == cluster.Indexer && len(lost.listPeers()) >= 2 && s.drawChance(0.5) {
@@ -102,6 +118,12 @@ func injectMachineLoss(s *simulation) {
 			}
 			return nil
 		})
+	}
+	hasSpare := slices.ContainsFunc(s.listMembers(), func(p *process) bool { return p.role == lost.role && p.getMember().Spare })
+	if lost.role == cluster.LogServer && !hasSpare && s.scenario.archive.url != "" && len(s.newestView.Shards) > 1 {
+		s.waitForRemoval(lost, "of a shard without a spare")
+		s.waitForCleanStatus()
+		s.requireService("after the retirement of a shard")
 	}
 	s.addSpareFor(lost)
 	s.waitForRemoval(lost, "of a destroyed machine")

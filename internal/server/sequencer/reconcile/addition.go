@@ -164,7 +164,7 @@ func addShard(view *cluster.View, names []string) error {
 	if len(names) != cluster.ReplicaCount {
 		return newRefusal("a shard needs %d log servers, and the request names %d", cluster.ReplicaCount, len(names))
 	}
-	shard := cluster.Shard{ID: view.Shards[len(view.Shards)-1].ID + 1}
+	shard := cluster.Shard{ID: max(view.Shards[len(view.Shards)-1].ID, view.RetiredShards.MaxID) + 1}
 	for index, name := range names {
 		node, found := view.FindNodeByName(name)
 		if !found || node.Removed || node.Role != cluster.LogServer || !node.Spare {
@@ -176,7 +176,7 @@ func addShard(view *cluster.View, names []string) error {
 		view.Nodes[findNodeIndex(view, node.ID)].Spare = false
 		shard.Members[index] = node.ID
 	}
-	view.Shards = append(view.Shards, shard)
+	view.Shards, view.RetiredShards.Count = append(view.Shards, shard), max(view.RetiredShards.Count, 1)-1
 	// Two zones tolerate no loss, but a shard in one of them would also lose its records.
 	for _, zone := range view.ListZones(shard.Members[:]) {
 		count, hasOtherZone := len(view.ListNodesInZone(shard.Members[:], zone)), len(view.ListZones(view.ListNodes(cluster.LogServer))) > 1

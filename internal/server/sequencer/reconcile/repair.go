@@ -47,7 +47,10 @@ func (r *Repairer) repair() {
 		}
 	}
 	failed = append(failed, r.retireIdleNodes(plan)...)
-	if len(plan.moves) == 0 && !r.fillVacancy(plan) && !r.restoreZoneTolerance(plan) {
+	if len(plan.moves) == 0 {
+		r.retireShard(plan, failed)
+	}
+	if len(plan.moves) == 0 && !r.fillVacancy(plan) && !r.restoreZoneTolerance(plan) && !r.restoreShard(plan) {
 		return
 	}
 	_ = r.proposer.ProposeView(&state.Command{Kind: state.CommandSetView, View: plan.view}, func(err error) {

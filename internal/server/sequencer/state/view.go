@@ -11,6 +11,11 @@ func (s *State) setView(store raftstore.Transaction, view *cluster.View) *apierr
 	if refusal := s.CheckArchiveURL(view.ArchiveURL); refusal != nil {
 		return refusal
 	}
+	for _, shard := range s.View.Shards {
+		if _, remains := view.FindShard(shard.ID); !remains && !s.IsShardCovered(shard.ID) {
+			return apierror.New(apierror.Unavailable, "shard %d has got a segment since its retirement was proposed", shard.ID)
+		}
+	}
 	if view.ArchiveURL != s.View.ArchiveURL {
 		clearCoverage(store, &s.Begun) // its objects are in the other archive
 		s.writeCheckpointState(store)
@@ -29,6 +34,11 @@ func (s *State) setView(store raftstore.Transaction, view *cluster.View) *apierr
 	s.View = view
 	s.writeRow(store, []byte{prefixView}, view)
 	return nil
+}
+
+// IsShardCovered reports whether the committed checkpoint has every record that a shard holds or will hold.
+func (s *State) IsShardCovered(shard cluster.ShardID) bool {
+	return s.NewestSegments[shard] <= s.Committed.LastSegment && len(s.Committed.TrimPositions[shard]) == 0
 }
 
 // CheckArchiveURL returns nil if the view may change to url.

@@ -110,11 +110,25 @@ func (r *LeaderReporter) describeWaitingLogs() (problems []string) {
 			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and a resolver")
 		} else {
 			problems = append(problems, subject+" cannot be recovered, so their agents cannot be "+
-				"reopened: they wait for "+r.FormatNodeNames(awaited))
+				"reopened: they wait for "+r.FormatNodeNames(awaited)+r.describeForcedRemoval(awaited))
 		}
 	}
 	slices.Sort(problems)
 	return problems
+}
+
+// describeForcedRemoval returns the remedy for those of servers that are down.
+func (r *LeaderReporter) describeForcedRemoval(servers []cluster.NodeID) string {
+	var commands []string
+	for _, id := range servers {
+		if r.Peers.IsDown(id) {
+			commands = append(commands, fmt.Sprintf("cutlog node remove %s --force --accept-data-loss --assume-stopped %[1]s", r.GetNodeName(id)))
+		}
+	}
+	if len(commands) == 0 {
+		return ""
+	}
+	return "; start them or, if they are stopped and their disks are gone for good, run `" + strings.Join(commands, " && ") + "`"
 }
 
 func describeBlockedAgents(shard cluster.ShardID, names []string) string {
