@@ -1,4 +1,4 @@
-// Package round has the timing of the ordering path: flush and report, merge, cut request, cut.
+// Package round has the timing of the ordering path: flush and report, merge, cut.
 //
 // Each interval is the least time between two sends of one node, so a lone save waits for none of them.
 // journal/rounds.md has the measurements.
@@ -13,6 +13,8 @@ import (
 const (
 	// MinInterval is the resolution of timers. A shorter interval is not kept.
 	MinInterval = time.Millisecond
+	// BatchTimeout ends the wait for the rest of a batch of flushes.
+	BatchTimeout = MaxBatchInterval + MinInterval
 	// HedgeDelay exceeds the time that a healthy stage takes at full size. A standby acts after it.
 	HedgeDelay = 40 * time.Millisecond
 	// A subscription lasts for Lease, and is renewed at most once in RenewInterval.
@@ -25,7 +27,8 @@ const (
 
 	// messageSpacing gives a node 5,000 small messages a second for one stage. Merged reports and the feed count twice.
 	messageSpacing = 200 * time.Microsecond
-	maxCutInterval = 15 * time.Millisecond
+	// maxCutInterval is below MaxBatchInterval, so that the cuts return to the phase of the flushes after a late one.
+	maxCutInterval = MaxBatchInterval * 3 / 4
 	// Resolvers beyond maxCountedResolvers lower the load of each. A shorter round would raise the message rate of every node.
 	maxCountedResolvers = 3
 )
@@ -36,14 +39,12 @@ type Intervals struct {
 	Report time.Duration
 	// Merge spaces an aggregator's reports, each of which goes to every resolver.
 	Merge time.Duration
-	// Request spaces a resolver's cut requests.
-	Request time.Duration
 	// Cut is the length of a round. It spaces the cuts, and so the feed.
 	Cut time.Duration
 }
 
 // ComputeIntervals gives a round the time that its busiest node needs for one message with each of its peers.
-// The stages before the cut take a fraction of that, unless their own receivers need more.
+// The stages before the cut wait only as long as their own receivers need.
 func ComputeIntervals(view *cluster.View) Intervals {
 	aggregatorCount, reportCount := len(view.ListActiveNodes(cluster.Aggregator)), len(view.Shards)*cluster.ReplicaCount
 	reportTime := messageSpacing * time.Duration(2*reportCount) / time.Duration(max(aggregatorCount, 2))
@@ -51,10 +52,11 @@ func ComputeIntervals(view *cluster.View) Intervals {
 	survivorCount := min(max(len(view.ListResolvers())-1, 1), maxCountedResolvers)
 	feedTime := 2 * messageSpacing * time.Duration(len(view.ListActiveNodes(cluster.Indexer))) / time.Duration(survivorCount)
 	length := min(max(reportTime, feedTime), maxCutInterval)
-	return Intervals{
-		Report: dropIfShort(max(length/2, reportTime)), Merge: dropIfShort(max(length/2, mergeTime)),
-		Request: dropIfShort(max(length/4, mergeTime)), Cut: dropIfShort(length),
+	intervals := Intervals{Report: dropIfShort(max(length/2, reportTime)), Cut: dropIfShort(length)}
+	if intervals.Merge = dropIfShort(mergeTime); intervals.Cut > 0 {
+		intervals.Merge = max(mergeTime, MinInterval)
 	}
+	return intervals
 }
 
 func dropIfShort(interval time.Duration) time.Duration {

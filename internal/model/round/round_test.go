@@ -36,7 +36,7 @@ func TestMessageRatesStayWithinTheirBudgetsAtEverySize(t *testing.T) {
 			intervals := ComputeIntervals(newView(shardCount, aggregatorCount, 5, 128))
 			require.LessOrEqual(t, float64(6*shardCount/aggregatorCount)/intervals.Report.Seconds(), 5001.0)
 			require.LessOrEqual(t, float64(aggregatorCount)/intervals.Merge.Seconds(), 2501.0)
-			require.InDelta(t, 12500*time.Microsecond, intervals.Cut, float64(2500*time.Microsecond))
+			require.Equal(t, 6*time.Millisecond, intervals.Cut)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/aggregator/aggregation"
 	"github.com/civet-labs/cutlog/internal/server/node"
@@ -21,20 +22,21 @@ type service struct {
 	environment *node.Environment
 	reportCount prometheus.Counter
 
-	mutex   sync.Mutex
-	machine *aggregation.Machine
-	// hasTimer means that a timer will send the pending report.
-	hasTimer bool
+	mutex       sync.Mutex
+	machine     *aggregation.Machine
+	reportTimer *wakeup.DeadlineTimer
 }
 
 // Start starts a dedicated aggregator node.
 func Start(environment *node.Environment) (node.Service, error) {
-	return &service{
+	s := &service{
 		environment: environment, machine: aggregation.NewMachine(environment.Self.ID, environment.Views, environment.Sender),
 		reportCount: promauto.With(environment.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "cutlog_aggregator_reports_total", Help: "Reports of durable tails sent to the resolvers.",
 		}),
-	}, nil
+	}
+	s.reportTimer = wakeup.NewDeadlineTimer(func() { s.HandleMessages(0, nil) })
+	return s, nil
 }
 
 func (s *service) HandleMessages(from protocol.Address, messages []protocol.Message) {
@@ -51,15 +53,8 @@ func (s *service) sendReport(now time.Duration) {
 	if s.machine.SendReport(now) {
 		s.reportCount.Inc()
 	}
-	if deadline, isPending := s.machine.GetDeadline(); isPending && !s.hasTimer {
-		s.hasTimer = true
-		time.AfterFunc(deadline-now, func() {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.hasTimer = false
-			s.sendReport(s.environment.Now())
-		})
-	}
+	deadline, isPending := s.machine.GetDeadline()
+	s.reportTimer.Set(now, deadline, isPending)
 }
 
 func (*service) HandleDisconnect(protocol.Address) {}

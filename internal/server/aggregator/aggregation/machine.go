@@ -22,10 +22,13 @@ type Machine struct {
 	// isStandby has the shards whose headers normally pass through their other aggregator.
 	isStandby map[cluster.ShardID]bool
 	// subscribedUntil has the resolvers that get those shards' headers from this one.
-	subscribedUntil map[cluster.NodeID]time.Duration
+	subscribedUntil     map[cluster.NodeID]time.Duration
+	lastSubscriptionEnd time.Duration
 	// unsubscribedUntil has those that get the other shards' headers from the standby instead.
 	unsubscribedUntil       map[cluster.NodeID]time.Duration
 	nextReport, nextRenewal time.Duration
+	// dueAt is when the pending report must go, unless that precedes nextReport.
+	dueAt time.Duration
 }
 
 // NewMachine returns the machine of the aggregator self.
@@ -42,12 +45,14 @@ func (m *Machine) Step(now time.Duration, from protocol.Address, message protoco
 	switch message := message.(type) {
 	case *protocol.ReportTails:
 		m.aggregator.Tick(now)
+		previousCount := len(m.aggregator.pending)
 		m.aggregator.Add(from.GetNode(), message)
+		m.scheduleReport(now, previousCount)
 	case *protocol.WatchHeaders:
 		if message.UsesStandby {
 			m.unsubscribedUntil[from.GetNode()] = now + round.PrimaryLease
 		} else {
-			m.subscribedUntil[from.GetNode()] = now + round.StandbyLease
+			m.subscribedUntil[from.GetNode()], m.lastSubscriptionEnd = now+round.StandbyLease, now+round.StandbyLease
 			m.watchLogServers(now)
 		}
 	}
@@ -79,14 +84,27 @@ func (m *Machine) watchLogServers(now time.Duration) {
 	}
 }
 
+// scheduleReport lets the tails of standby shards wait for the next report of another shard, because no cut depends on them.
+func (m *Machine) scheduleReport(now time.Duration, previousCount int) {
+	if previousCount == 0 {
+		m.dueAt = now + round.BatchTimeout
+	}
+	isUrgent := func(report protocol.SegmentReport) bool {
+		return !m.isStandby[report.Shard] || now < m.lastSubscriptionEnd
+	}
+	if m.dueAt > now && slices.ContainsFunc(m.aggregator.pending[previousCount:], isUrgent) {
+		m.dueAt = now
+	}
+}
+
 // GetDeadline returns when SendReport has work, if it will have any without another Step.
 func (m *Machine) GetDeadline() (deadline time.Duration, isPending bool) {
-	return m.nextReport, m.aggregator.HasReport()
+	return max(m.nextReport, m.dueAt), m.aggregator.HasReport()
 }
 
 // SendReport sends the pending report if it is due, and reports whether it did.
 func (m *Machine) SendReport(now time.Duration) bool {
-	if now < m.nextReport || !m.aggregator.HasReport() {
+	if deadline, isPending := m.GetDeadline(); !isPending || now < deadline {
 		return false
 	}
 	m.nextReport = now + m.interval

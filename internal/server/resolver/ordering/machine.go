@@ -135,9 +135,7 @@ func (m *Machine) StepBatch(now time.Duration, from protocol.Address, messages [
 				m.pendingRetirement = message
 			}
 		case *protocol.Cuts:
-			if m.getIntervals().Request == 0 {
-				m.requests.nextRequest = 0 // without a request interval, the cuts clock the requests
-			}
+			m.requests.nextRequest = 0
 			m.handleCuts(now, from.GetNode(), message)
 			if retired := m.pendingRetirement; retired != nil && retired.LastNumber < m.cuts.nextNumber {
 				m.pendingRetirement = nil

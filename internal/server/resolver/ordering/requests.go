@@ -71,10 +71,11 @@ func (r *cutRequests) markUnsent(state *segment) {
 	}
 }
 
-// sendRequestsIfDue needs no timer: what it holds back goes with a later message or tick.
+// sendRequestsIfDue follows each report in a cluster with rounds, whose aggregators space the reports.
+// Otherwise the cuts clock the requests, and what it holds back goes with a later message or tick.
 func (m *Machine) sendRequestsIfDue(now time.Duration) {
-	if len(m.requests.unsent) > 0 && now >= m.requests.nextRequest {
-		m.requests.nextRequest = now + max(m.getIntervals().Request, round.MinInterval)
+	if len(m.requests.unsent) > 0 && (now >= m.requests.nextRequest || m.getIntervals().Cut > 0) {
+		m.requests.nextRequest = now + round.MinInterval
 		m.sendUnsentRequests(now)
 	}
 }

@@ -31,6 +31,7 @@ type Pacer struct {
 	inFlightCount int
 	proposedAt    time.Duration
 	intervals     round.Cache
+	batch         batchTracker
 	// requester is the last resolver that was the first to request a tail.
 	requester cluster.NodeID
 }
@@ -56,7 +57,7 @@ func NewPacer(current *controller.Term, getCuttableTail func(*state.Segment) pro
 	for _, live := range current.State.LiveSegments {
 		live.CutProgress = nil
 	}
-	return &Pacer{Term: current, getCuttableTail: getCuttableTail, observeCut: observeCut}
+	return &Pacer{Term: current, getCuttableTail: getCuttableTail, observeCut: observeCut, batch: newBatchTracker()}
 }
 
 // GetRequestedTail returns the highest tail of s that a resolver has asked to cut in this term.
@@ -98,6 +99,7 @@ func (p *Pacer) EnqueueSegment(live *state.Segment) {
 	}
 	getPacing(live).isQueued = true
 	p.segments = append(p.segments, live)
+	p.batch.addTail(live.Shard)
 }
 
 // GetRequester returns the value of protocol.Cuts.Requester.
@@ -108,10 +110,14 @@ func (p *Pacer) GetRequester() cluster.NodeID {
 	return p.requester
 }
 
-// GetCutTime returns when the queued tails may be proposed: a round after the last cut. Without rounds, cuts are
-// self-clocking. A slow commit is overlapped, so that tails wait for a flush but not also for a round trip (journal/cut-pacing.md).
+// GetCutTime returns when the queued tails may be proposed: a round after the last cut, or later while a busy shard has not reported.
+// Without rounds, cuts are self-clocking. A slow commit is overlapped, so that
+// tails wait for a flush but not also for a round trip (journal/cut-pacing.md).
 func (p *Pacer) GetCutTime() (cutTime time.Duration, isPending bool) {
 	interval := p.intervals.GetIntervals(p.State.View).Cut
+	if interval > 0 && !p.batch.isComplete() && len(p.segments) < p.Limits.CutEntryCount {
+		interval = round.BatchTimeout
+	}
 	if p.inFlightCount > 0 {
 		interval = max(interval, overlapInterval)
 	}
@@ -144,6 +150,7 @@ func (p *Pacer) ProposeCut() bool {
 	}
 	p.inFlightCount++
 	p.proposedAt = p.Now
+	p.batch.startBatch()
 	return true
 }
 
