@@ -52,11 +52,9 @@ func ComputeIntervals(view *cluster.View) Intervals {
 	survivorCount := min(max(len(view.ListResolvers())-1, 1), maxCountedResolvers)
 	feedTime := 2 * messageSpacing * time.Duration(len(view.ListActiveNodes(cluster.Indexer))) / time.Duration(survivorCount)
 	length := min(max(reportTime, feedTime), maxCutInterval)
-	intervals := Intervals{Report: dropIfShort(max(length/2, reportTime)), Cut: dropIfShort(length)}
-	if intervals.Merge = dropIfShort(mergeTime); intervals.Cut > 0 {
-		intervals.Merge = max(mergeTime, MinInterval)
+	return Intervals{
+		Report: dropIfShort(max(length/2, reportTime)), Merge: dropIfShort(max(min(length/2, MinInterval), mergeTime)), Cut: dropIfShort(length),
 	}
-	return intervals
 }
 
 func dropIfShort(interval time.Duration) time.Duration {

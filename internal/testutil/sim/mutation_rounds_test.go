@@ -9,3 +9,9 @@ var roundMutations = []mutation{
 	{"a standby aggregator never gets headers", "server/logserver/replica/report.go", "r.standbyExpiry = now + round.Lease", ""},
 	{"liveness timeouts ignore the control stride", sequencerDirectory + "liveness/tracker.go", "view.ComputeControlStride()", "1"},
 }
+
+// stageMutations must fail TestStageWaits.
+var stageMutations = []mutation{
+	{"a cut does not wait for the other shards", "server/sequencer/cuts/batch.go", "return b.missingCount == 0", "return true"},
+	{"a cut never leaves without an expected shard", "server/sequencer/cuts/pacer.go", "= round.BatchTimeout", "= time.Hour"},
+}

@@ -46,8 +46,9 @@ type loadAgent struct {
 // overloadRun offers an open-loop load, and checks the goodput.
 type overloadRun struct {
 	*simulation
-	agents map[string]*loadAgent
-	term   uint64
+	agents     map[string]*loadAgent
+	agentCount int
+	term       uint64
 	// latencies has the outcomes of the current call of offerLoad.
 	latencies []time.Duration
 	report    strings.Builder
@@ -64,7 +65,7 @@ func RunOverload(seed uint64, ledger io.Writer) (report string, err error) {
 }
 
 func runWithBottleneck(seed uint64, ledger io.Writer, selected bottleneck, check func(*overloadRun, bottleneck)) (string, error) {
-	run := &overloadRun{agents: map[string]*loadAgent{}, ledger: ledger}
+	run := &overloadRun{agents: map[string]*loadAgent{}, agentCount: overloadAgentCount, ledger: ledger}
 	_, err := runSeed(seed, nil, func(s *simulation) {
 		run.simulation, s.scenario, s.isHealed = s, drawOverloadScenario(s), true
 		if s.failure = s.createCluster(); s.failure == nil {
@@ -108,7 +109,7 @@ func (r *overloadRun) checkOverloads(selected bottleneck) {
 
 func (r *overloadRun) startAgents() {
 	r.observer.recordOutcome = r.recordOutcome
-	for index := range overloadAgentCount {
+	for index := range r.agentCount {
 		r.startClient()
 		client := r.clients[index].machine.(*clientMachine)
 		client.process.execute(func() { client.openAgent(formatAgent(index), &openRequest{}) })
@@ -124,7 +125,7 @@ func (r *overloadRun) recordOutcome(resolved *save) {
 }
 
 func (r *overloadRun) submitSave() {
-	agent := r.agents[formatAgent(r.random.IntN(overloadAgentCount))]
+	agent := r.agents[formatAgent(r.random.IntN(r.agentCount))]
 	if len(agent.submitTimes) >= maxAgentBacklog {
 		return
 	}
@@ -191,7 +192,7 @@ func (r *overloadRun) checkProgress() {
 	if term := r.getHighestTerm(); term != r.term {
 		r.fail("the load caused an election: the term is %d, and was %d", term, r.term)
 	}
-	for index := range overloadAgentCount {
+	for index := range r.agentCount {
 		if agent := r.agents[formatAgent(index)]; len(agent.submitTimes) > 0 && r.now-agent.waitingSince >= maxOutcomeGap {
 			r.fail("%s has had no outcome for %s: %v", formatAgent(index), maxOutcomeGap, agent.client.checkIdle())
 		}

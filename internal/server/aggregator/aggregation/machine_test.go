@@ -55,3 +55,28 @@ func TestSwitchToTheStandbyAffectsOneResolverAndEndsWithAnOverlap(t *testing.T) 
 	require.Equal(t, [][2]int{{1, 1}, {0, 1}}, countHeaders(round.Lease/2-1))
 	require.Equal(t, [][2]int{{0, 1}, {0, 1}}, countHeaders(round.Lease/2))
 }
+
+func TestStandbyTailsWaitForAPrimaryTailOrTheirTimeout(t *testing.T) {
+	const self, standbyShard, primaryShard = 1, 1, 2
+	view := &cluster.View{
+		Nodes:  []cluster.Node{{ID: self, Role: cluster.Aggregator}, {ID: 2, Role: cluster.Aggregator}, {ID: 3, Role: cluster.Resolver}},
+		Shards: []cluster.Shard{{ID: 1, Members: [3]cluster.NodeID{11, 12, 13}}, {ID: 2, Members: [3]cluster.NodeID{21, 22, 23}}},
+	}
+	machine := NewMachine(self, cluster.NewViewHolder(view), lastMessages{})
+	var segment protocol.SegmentID
+	reportShard := func(now time.Duration, shard cluster.ShardID) (isSent bool) {
+		segment++
+		report := newReport(1)
+		report.Segments[0].Segment, report.Segments[0].Shard = segment, shard
+		for _, member := range view.Shards[shard-1].Members {
+			machine.Step(now, protocol.AddressOf(member), report)
+		}
+		return machine.SendReport(now)
+	}
+	require.False(t, reportShard(time.Second, standbyShard))
+	require.True(t, reportShard(time.Second, primaryShard))
+	require.False(t, reportShard(2*time.Second, standbyShard))
+	require.True(t, reportShard(2*time.Second+round.BatchTimeout, standbyShard))
+	machine.Step(3*time.Second, protocol.AddressOf(3), &protocol.WatchHeaders{})
+	require.True(t, reportShard(3*time.Second, standbyShard), "a resolver takes its headers")
+}

@@ -82,6 +82,7 @@ type Node struct {
 	snapshotSender   snapshotSender
 	snapshotReceiver snapshotReceiver
 	outflows         map[cluster.NodeID]*outflow
+	expectsProposal  bool
 }
 
 // NewNode returns a node at the start gate.
@@ -207,7 +208,9 @@ func (n *Node) deliverMessage(message *raftpb.Message) {
 		n.stepRaft(message)
 		return
 	}
-	if !n.getOutflow(to).admitMessage(n.timers.now, message) {
+	// Until its own flush ends, the leader cannot apply the entries, and a follower may.
+	isDeferrable := n.expectsProposal && message.GetCommit() <= n.log.flushedLast.Index
+	if flow := n.getOutflow(to); isDeferrable && flow.isCommitNotice(n.timers.now, message) || !flow.admitMessage(n.timers.now, message) {
 		return
 	}
 	data, err := proto.Marshal(message)
@@ -367,6 +370,15 @@ func (n *Node) applyEntry(entry *raftpb.Entry, transaction raftstore.Transaction
 		return nil
 	}
 	return n.config.Application.Apply(Entry{Index: entry.GetIndex(), Command: command, Attachment: attachment}, transaction)
+}
+
+// SetExpectsProposal lets the leader leave a new commit index to its next append or heartbeat, which saves two messages for each follower.
+func (n *Node) SetExpectsProposal(expectsProposal bool) { n.expectsProposal = expectsProposal }
+
+// HasUnappliedEntries reports whether the log continues after the applied entry.
+func (n *Node) HasUnappliedEntries() bool {
+	last, _ := n.log.cache.LastIndex() // raft.MemoryStorage cannot fail here
+	return last > n.applied.Entry.Index
 }
 
 // GetLeadership returns the last Leadership reported to the application.

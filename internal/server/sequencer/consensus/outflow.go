@@ -21,6 +21,14 @@ type outflow struct {
 	// The last MsgApp with entries was sent in appendTerm at appendAt, and continued entry appendIndex.
 	appendTerm, appendIndex uint64
 	appendAt                time.Duration
+	// lastIndex is that of its last entry.
+	lastIndex uint64
+}
+
+// isCommitNotice reports whether message follows a recent append, and adds only a commit index.
+func (o *outflow) isCommitNotice(now time.Duration, message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
+		message.GetTerm() == o.appendTerm && message.GetIndex() == o.lastIndex && now-o.appendAt < heartbeatInterval
 }
 
 // admitMessage reports whether message is to be sent, and then records it.
@@ -37,6 +45,7 @@ func (o *outflow) admitMessage(now time.Duration, message *raftpb.Message) bool 
 			return false
 		}
 		o.appendTerm, o.appendIndex, o.appendAt = message.GetTerm(), message.GetIndex(), now
+		o.lastIndex = message.GetIndex() + uint64(len(message.GetEntries()))
 	}
 	return true
 }

@@ -12,6 +12,8 @@ type batchTracker struct {
 	// queuedCounts counts the tails since the last cut, and expectedCounts is what each shard must reach.
 	queuedCounts, expectedCounts map[cluster.ShardID]int
 	missingCount                 int
+	// isBusy means that the last cut had a shard that is expected to report again.
+	isBusy bool
 }
 
 func newBatchTracker() batchTracker {
@@ -35,4 +37,5 @@ func (b *batchTracker) startBatch() {
 		b.missingCount += b.expectedCounts[shard]
 	}
 	clear(b.queuedCounts)
+	b.isBusy = b.missingCount > 0
 }

@@ -14,6 +14,7 @@ import (
 const (
 	// cutOverheadCount is the memory of a cut without entries, in entries.
 	cutOverheadCount = 1
+	trailingInterval = round.HedgeDelay
 )
 
 // Feed sends applied cuts to the resolvers. Every sequencer has one.
@@ -26,15 +27,16 @@ type Feed struct {
 	recent           []protocol.Cut
 	recentEntryCount int
 	watchers         []*watcher
+	intervals        round.Cache
 }
 
 type watcher struct {
 	address protocol.Address
 	// next is the first cut not yet sent, and through the last that may be sent.
-	next, through uint64
-	expiry        time.Duration
-	needsResponse bool
-	isReading     bool
+	next, through  uint64
+	expiry, sentAt time.Duration
+	needsResponse  bool
+	isReading      bool
 }
 
 // NewFeed returns a feed without watchers.
@@ -85,9 +87,14 @@ func (f *Feed) AnnounceLeader() {
 	}
 }
 
-// FeedWatchers sends each watcher the cuts that it lacks.
-func (f *Feed) FeedWatchers() {
+// FeedWatchers sends each watcher the cuts that it lacks. isTrailing means that this is a follower which has later
+// entries, so the leader has probably sent those cuts. In a cluster with standbys it then collects them for trailingInterval.
+func (f *Feed) FeedWatchers(isTrailing bool) {
+	isTrailing = isTrailing && f.intervals.GetIntervals(f.State.View).HasStandbys()
 	for _, w := range f.watchers {
+		if isTrailing && !w.needsResponse && f.Now < w.sentAt+trailingInterval {
+			continue
+		}
 		for f.State.TrimmedCut < w.next && w.next <= min(w.through, f.State.LastCut) && f.feedWatcher(w) {
 		}
 		if w.needsResponse {
@@ -139,7 +146,7 @@ func (f *Feed) readCuts(w *watcher, first, last uint64) {
 // sendCuts sends cuts that start at w.next. If the queue is full or the state is not servable,
 // it suspends the subscription until its renewal.
 func (f *Feed) sendCuts(w *watcher, cuts []protocol.Cut) bool {
-	w.needsResponse = false
+	w.needsResponse, w.sentAt = false, f.Now
 	isSent := f.IsStateServable() && f.Sender.Send(w.address, &protocol.Cuts{
 		Cuts: cuts, Leader: f.Leadership.Leader, Term: f.Leadership.Term,
 		LastNumber: f.State.LastCut, LastPosition: f.State.LastPosition, Requester: f.getRequester(), Progress: f.State.Terms.Progress,

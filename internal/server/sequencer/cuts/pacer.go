@@ -124,6 +124,9 @@ func (p *Pacer) GetCutTime() (cutTime time.Duration, isPending bool) {
 	return p.proposedAt + interval, len(p.segments) > 0 && p.inFlightCount < maxCutsInFlight
 }
 
+// ExpectsCut reports whether the load makes another cut likely within round.BatchTimeout.
+func (p *Pacer) ExpectsCut() bool { return p.batch.isBusy && p.Now < p.proposedAt+round.BatchTimeout }
+
 // ProposeCut proposes the queued tails if a cut is due, and reports whether it did.
 func (p *Pacer) ProposeCut() bool {
 	if cutTime, isPending := p.GetCutTime(); !isPending || p.Now < cutTime {

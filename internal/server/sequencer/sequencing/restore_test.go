@@ -161,7 +161,7 @@ func TestFollowerSendsNoPositionsFromBeforeARestore(t *testing.T) {
 	announceLeader := func() []packet {
 		h.queue = nil
 		follower.feed.AnnounceLeader()
-		follower.feed.FeedWatchers()
+		follower.feed.FeedWatchers(false)
 		return h.queue
 	}
 	require.NotEmpty(t, announceLeader())
