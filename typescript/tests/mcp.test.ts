@@ -34,7 +34,7 @@ test("the official SDK calls every tool", async (context) => {
   assert.equal((await callTool("search_files", { pattern: "new", prefix: name })).matches.length, 2);
   assert.equal((await callTool("get_outcome", { sequence: 2 })).position, edited.position);
   assert.match(JSON.stringify(await callTool("read_history", { path })), /Rename.*Create/);
-  assert.match((await callTool("show_change", { position: edited.position })).patch, /^\+new$/m);
+  assert.match(JSON.stringify(await callTool("show_change", { position: edited.position })), /-old\\n\+new\\n/);
   assert.deepEqual([...uncalledTools], []);
 
   // The session outlasts a suspension.
