@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -91,6 +92,21 @@ func replaceResponse(statusCode int) fault {
 		gateway.ServeHTTP(httptest.NewRecorder(), request)
 		writer.WriteHeader(statusCode)
 		_, _ = io.WriteString(writer, `{"error":{"code":"fenced","message":"not from a gateway"}}`)
+	}
+}
+
+// insertText puts text before marker in the body of the response to a POST.
+func insertText(marker, text string) fault {
+	return func(writer http.ResponseWriter, request *http.Request, gateway http.Handler) {
+		recorded := httptest.NewRecorder()
+		gateway.ServeHTTP(recorded, request)
+		body := recorded.Body.String()
+		if request.Method == http.MethodPost {
+			body = strings.Replace(body, marker, text+marker, 1)
+		}
+		writer.Header().Set("Cutlog-History", recorded.Header().Get("Cutlog-History"))
+		writer.WriteHeader(recorded.Code)
+		_, _ = io.WriteString(writer, body)
 	}
 }
 

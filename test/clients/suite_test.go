@@ -203,6 +203,10 @@ func checkSuspension(f *fixture) {
 	d.requireResult("error agent_suspended", "save", "suspension/2", "text", "0") // it is final after a lost response too
 	f.proxy.removeFault()
 	d.requireResult("error agent_suspended", "open", f.name)
+
+	// The first page of a listing gets a cursor, at which the gateway lists the same agent.
+	f.proxy.setFault(insertText(`"rules":`, `"next_cursor":1,`))
+	d.requireResult("1 1", "suspend", f.name)
 }
 
 func checkRecreation(f *fixture) {
