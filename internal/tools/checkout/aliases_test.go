@@ -34,7 +34,7 @@ func TestSyncAddsNoFileThroughAnAlias(t *testing.T) {
 		f.listInUpperCase(test.upperCaseName)
 		addition := &update{target: f.update.target}
 		addition.target.Path = test.path
-		require.NoError(t, f.writeFile(t.Context(), f.cursor, addition, []byte("new")))
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, addition, []byte("new")))
 		require.NoError(t, f.installStagedFiles(t.Context(), []*update{addition}))
 		require.Equal(t, test.expectedReason, addition.blockReason, "%+v", test)
 		require.Equal(t, test.expectedReason == "" || test.path == racedPath, f.hasPath(test.path))

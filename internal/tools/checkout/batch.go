@@ -108,6 +108,8 @@ func (r *syncRun) applyBatch(ctx context.Context, updates []update) (err error) 
 		return err
 	}
 	r.aliases = r.newAliasDetector()
+	r.stagedTree = r.selectStagedTree()
+	defer func() { r.stagedTree = "" }()
 	if err := r.processChunks(ctx, writes, r.writeChunk); err != nil {
 		return err
 	}
@@ -231,11 +233,13 @@ func (r *syncRun) writeChunk(ctx context.Context, cursor *localfs.Cursor, chunk 
 	if err != nil {
 		return err
 	}
+	stagingCursor := localfs.NewCursor(r.root)
+	defer stagingCursor.Close()
 	for index, current := range chunk {
 		if current.action == actionAwaitRepair || current.keepsState() {
 			continue
 		}
-		if err := r.writeFile(ctx, cursor, current, contents[index]); err != nil {
+		if err := r.writeFile(ctx, cursor, stagingCursor, current, contents[index]); err != nil {
 			return fmt.Errorf("update %q: %w", current.target.Path, err)
 		}
 	}

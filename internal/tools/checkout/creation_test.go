@@ -15,8 +15,8 @@ func TestOnlyTheFirstSyncCreatesFilesWithoutHardLinks(t *testing.T) {
 		added, raced := &update{target: f.update.target}, &update{target: f.update.target}
 		added.target.Path = "added"
 		require.NoError(t, f.root.Remove(racedPath))
-		require.NoError(t, f.writeFile(t.Context(), f.cursor, added, []byte("new")))
-		require.NoError(t, f.writeFile(t.Context(), f.cursor, raced, []byte("new")))
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, added, []byte("new")))
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, raced, []byte("new")))
 		f.writeContent("own")
 		if err := f.installStagedFiles(t.Context(), []*update{added, raced}); position == 0 {
 			require.NoError(t, err)

@@ -208,7 +208,7 @@ func TestFileWrittenByASyncHasNoSignature(t *testing.T) {
 	require.Zero(t, f.update.signature)
 
 	created := &update{target: client.Entry{Path: "created", Mode: client.ModeFile, Size: 3}}
-	require.NoError(t, f.writeFile(t.Context(), f.cursor, created, []byte("new")))
+	require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, created, []byte("new")))
 	require.Equal(t, actionWrite, created.action)
 	require.Zero(t, created.signature)
 }
@@ -236,7 +236,7 @@ func TestSaveByRenameDuringAReadIsNoError(t *testing.T) {
 		return errors.Join(f.root.WriteFile("temporary", []byte("new"), 0o666), f.root.Rename("temporary", racedPath))
 	}
 	runConcurrently(t, saveByRename, func() {
-		require.NoError(t, f.writeFile(t.Context(), f.cursor, f.update, []byte("new")))
+		require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, f.update, []byte("new")))
 		require.NoError(t, f.deleteFile(f.cursor, f.update))
 	})
 }

@@ -52,7 +52,7 @@ func TestRecoveryNeedsEvidenceOfAnInstallation(t *testing.T) {
 				if test.path != racedPath {
 					f.update = &update{target: f.update.target}
 					f.update.target.Path = test.path
-					require.NoError(t, f.writeFile(t.Context(), f.cursor, f.update, []byte("new")))
+					require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, f.update, []byte("new")))
 					require.False(t, f.hasPath(test.path), "the file is in the tree before it is flushed")
 					require.NoError(t, f.commitIntents([]*update{f.update}))
 				}
@@ -85,7 +85,7 @@ func TestRecoveryPrunesTheDirectoryOfAFileThatWasBecomingADirectory(t *testing.T
 	deletion, creation := &update{target: client.Entry{Path: racedPath}, base: f.update.base}, &update{target: f.update.target}
 	creation.target.Path += "/below"
 	require.NoError(t, errors.Join(f.deleteFile(f.cursor, deletion), f.installStagedFiles(t.Context(), []*update{deletion})))
-	require.NoError(t, errors.Join(f.writeFile(t.Context(), f.cursor, creation, []byte("new")), f.commitIntents([]*update{creation})))
+	require.NoError(t, errors.Join(f.writeFile(t.Context(), f.cursor, nil, creation, []byte("new")), f.commitIntents([]*update{creation})))
 	f.requireRecovered(racedPath, 0, "")
 	require.False(t, f.hasPath(localfs.GetParentPath(racedPath)))
 }
@@ -98,7 +98,7 @@ func TestNewFileWaitsForTheDeletionOfASubmoduleBelowIt(t *testing.T) {
 	require.NoError(t, f.root.MkdirAll("parent/module", 0o777))
 	creation := &update{target: f.update.target}
 	creation.target.Path = "parent"
-	require.NoError(t, f.writeFile(t.Context(), f.cursor, creation, []byte("new")))
+	require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, creation, []byte("new")))
 	require.NoError(t, f.installStagedFiles(t.Context(), []*update{creation}))
 	require.True(t, localfs.IsDirectory(f.root, "parent/module"))
 	require.Equal(t, reasonLocalFiles, creation.blockReason)
@@ -108,7 +108,7 @@ func TestNewFileWaitsForTheDeletionOfASubmoduleBelowIt(t *testing.T) {
 	creation = &update{target: creation.target}
 	require.NoError(t, f.root.Mkdir("parent/module/empty", 0o777))
 	require.NoError(t, errors.Join(f.deleteFile(f.cursor, deletion), f.installStagedFiles(t.Context(), []*update{deletion})))
-	require.NoError(t, f.writeFile(t.Context(), f.cursor, creation, []byte("new")))
+	require.NoError(t, f.writeFile(t.Context(), f.cursor, nil, creation, []byte("new")))
 	require.NoError(t, f.installStagedFiles(t.Context(), []*update{creation}))
 	require.Empty(t, creation.blockReason)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path"
 	"slices"
@@ -41,6 +42,9 @@ type replacement struct {
 func (p *replacement) isExchange() bool { return p.staged.hasContent() && p.replaced.hasContent() }
 
 func (p *replacement) getPreservedName() string { return path.Base(p.stagedPath) }
+
+// formatLogLine returns the line of installLog, which has no white space.
+func (p *replacement) formatLogLine() string { return (&url.URL{Path: p.stagedPath}).EscapedPath() }
 
 type intent struct {
 	replacement
@@ -112,6 +116,10 @@ func (r *syncRun) installStagedFiles(ctx context.Context, updates []*update) err
 		return nil
 	}
 	if err := r.commitIntents(staged); err != nil {
+		return err
+	}
+	staged, err := r.installStagedDirectories(ctx, staged)
+	if err != nil {
 		return err
 	}
 	return r.processUpdates(ctx, staged, r.installStagedFile)
@@ -204,9 +212,13 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 }
 
 // logInstallation ignores errors, and does not flush: without the line, a recovery compares contents.
-func (c *Checkout) logInstallation(installed *replacement) {
+func (c *Checkout) logInstallation(installed ...*replacement) {
+	var lines []byte
+	for _, current := range installed {
+		lines = append(append(lines, current.formatLogLine()...), '\n')
+	}
 	if file, err := c.root.OpenFile(installLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o666); err == nil {
-		_, _ = file.WriteString(installed.stagedPath + "\n")
+		_, _ = file.Write(lines)
 		file.Close()
 	}
 }

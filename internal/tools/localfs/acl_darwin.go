@@ -6,3 +6,5 @@ import "os"
 func CopyACL(*os.Root, string, string) {}
 
 func inheritACL(*os.Root, string, *os.Root) {}
+
+func readDefaultACL(*os.Root, string) []byte { return nil }

@@ -61,6 +61,10 @@ func readACL(root *os.Root, path, attribute string) []byte {
 	return acl[:length]
 }
 
+func readDefaultACL(root *os.Root, path string) []byte {
+	return readACL(root, path, defaultACLAttribute)
+}
+
 // updateRegularFile calls update only if path is a regular file, because opening a symlink would follow it.
 func updateRegularFile(root *os.Root, path string, update func(*os.File, os.FileInfo) error) error {
 	info, err := root.Lstat(path)
@@ -101,7 +105,7 @@ func CopyACL(root *os.Root, replacedPath, stagedPath string) {
 
 // inheritACL applies the default ACL of destination to the file at stagedPath, as a creation there would.
 func inheritACL(root *os.Root, stagedPath string, destination *os.Root) {
-	acl := readACL(destination, ".", defaultACLAttribute)
+	acl := readDefaultACL(destination, ".")
 	if acl == nil {
 		return
 	}

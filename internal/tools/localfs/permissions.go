@@ -1,6 +1,7 @@
 package localfs
 
 import (
+	"bytes"
 	"io/fs"
 	"os"
 	"syscall"
@@ -27,6 +28,19 @@ func InheritPermissions(root *os.Root, stagedPath string, destination *os.Root) 
 	if info, err := destination.Lstat("."); err == nil && info.Mode()&fs.ModeSetgid != 0 {
 		_ = root.Lchown(stagedPath, -1, int(info.Sys().(*syscall.Stat_t).Gid)) // fails for a user outside that group
 	}
+}
+
+// HasEqualInheritance reports whether a directory that was created in destination would have the owner, the group,
+// the setgid bit and the default ACL of the one at stagedPath. It may be false although that holds.
+func HasEqualInheritance(root *os.Root, stagedPath string, destination *os.Root) bool {
+	staged, stagedErr := root.Lstat(stagedPath)
+	parent, parentErr := destination.Lstat(".")
+	if stagedErr != nil || parentErr != nil || (staged.Mode()^parent.Mode())&fs.ModeSetgid != 0 {
+		return false
+	}
+	stagedStatus, parentStatus := staged.Sys().(*syscall.Stat_t), parent.Sys().(*syscall.Stat_t)
+	return stagedStatus.Uid == parentStatus.Uid && stagedStatus.Gid == parentStatus.Gid &&
+		bytes.Equal(readDefaultACL(root, stagedPath), readDefaultACL(destination, "."))
 }
 
 // copyPermissions gives file the owner and the permissions of replaced, with the execute bits of mode.

@@ -1,0 +1,65 @@
+package checkout
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// stageTree stages the content "new" at paths, which are sorted.
+func (f *raceFixture) stageTree(paths ...string) (updates []*update) {
+	f.stagedTree = f.selectStagedTree()
+	require.NotEmpty(f.t, f.stagedTree)
+	for _, path := range paths {
+		created := &update{target: f.update.target}
+		created.target.Path = path
+		require.NoError(f.t, f.writeFile(f.t.Context(), f.cursor, f.cursor, created, []byte("new")))
+		updates = append(updates, created)
+	}
+	return updates
+}
+
+func TestStagedDirectoryReplacesNothingAndHidesNoMissingFile(t *testing.T) {
+	f := newRaceFixture(t)
+	updates := f.stageTree("directory/new/a", "directory/top", "fresh/a/b", "fresh/deleted", "fresh2/a", "raced/a", "raced/b", "top")
+	stagedDirectory, err := f.root.Lstat(f.stagedTree + "/fresh")
+	require.NoError(t, err)
+	require.NoError(t, f.root.Remove(f.stagedTree+"/fresh/deleted"))
+	require.NoError(t, f.root.Mkdir("raced", 0o777))
+	require.NoError(t, f.root.WriteFile("raced/a", []byte("local"), 0o666))
+	require.NoError(t, f.installStagedFiles(t.Context(), updates))
+
+	installedDirectory, err := f.root.Lstat("fresh")
+	require.NoError(t, err)
+	require.True(t, os.SameFile(stagedDirectory, installedDirectory))
+	expectedReasons := map[string]string{"fresh/deleted": reasonStagedFileMissing, "raced/a": reasonConcurrentEdit}
+	expectedContents := map[string]string{"fresh/deleted": "", "raced/a": "local"}
+	for _, u := range updates {
+		require.Equal(t, expectedReasons[u.target.Path], u.blockReason, u.target.Path)
+		expected, isBlocked := expectedContents[u.target.Path]
+		if !isBlocked {
+			expected = "new"
+		}
+		content, _ := f.root.ReadFile(u.target.Path)
+		require.Equal(t, expected, string(content), u.target.Path)
+	}
+}
+
+func TestRecoveryKnowsTheEditedFilesOfAnInstalledDirectory(t *testing.T) {
+	const path = "new directory/100%\nedited"
+	for _, isInstalled := range []bool{false, true} {
+		f := newRaceFixture(t)
+		updates := f.stageTree(path)
+		require.NoError(t, f.commitIntents(updates))
+		if !isInstalled {
+			f.requireRecovered(path, 0, "")
+			continue
+		}
+		remaining, err := f.installStagedDirectories(t.Context(), updates)
+		require.NoError(t, err)
+		require.Empty(t, remaining)
+		require.NoError(t, f.root.WriteFile(path, []byte("edit"), 0o666))
+		f.requireRecovered(path, 2, "")
+	}
+}
