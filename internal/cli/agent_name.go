@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 func addAgentFlag(command *cobra.Command, defaultName string) *string {
@@ -30,11 +32,28 @@ func (f *clientFlags) selectAgentName(flagValue, defaultName string) (name strin
 		return "", false, err
 	}
 	principal, _ := auth.ParseToken(config.Token) // the connection reports a bad token
+	if config.UsesLocalProxy() {
+		if principal, err = fetchProxyPrincipal(config); err != nil {
+			return "", false, err
+		}
+	}
 	prefix, isPrefix := strings.CutSuffix(principal.Agent, "*")
 	if principal.Agent != "" && !isPrefix {
 		return principal.Agent, false, nil
 	}
 	return prefix + defaultName, true, nil
+}
+
+// fetchProxyPrincipal returns the rights of the proxy's token, which replaces the user's.
+func fetchProxyPrincipal(config transport.ClientConfig) (auth.Principal, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), proxyAttemptTimeout)
+	defer cancel()
+	dialer, err := transport.Connect(ctx, config)
+	if err != nil {
+		return auth.Principal{}, err
+	}
+	defer dialer.Close()
+	return dialer.GetPrincipal(), nil
 }
 
 func appendRandomSuffix(name string) string { return fmt.Sprintf("%s-%012x", name, rand.Uint64()>>16) }

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 )
 
@@ -23,21 +26,29 @@ func newCatCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		entry, err := session.findEntry(path, *at, *changeAt)
-		if err != nil {
-			return err
-		}
-		data, err := session.ReadContent(command.Context(), entry)
+		file, err := session.readFile(path, *at, *changeAt)
 		if err != nil {
 			return err
 		}
 		if *asJSON {
-			return printJSON(command, reader.File{Entry: entry, Content: data})
+			return printJSON(command, file)
 		}
-		_, err = session.output.Write(data)
+		_, err = session.output.Write(file.Content)
 		return err
 	})
 	return command
+}
+
+func (s *readSession) readFile(path, at, changeAt string) (file reader.File, err error) {
+	if s.dialer.UsesLocalProxy() && changeAt == "" {
+		if file, err = readThroughProxy(s.queryContext, s.dialer, path, at); err == nil || errors.Is(err, apierror.NotFound) {
+			return file, err
+		}
+	}
+	if file.Entry, err = s.findEntry(path, at, changeAt); err == nil {
+		file.Content, err = s.ReadContent(s.command.Context(), file.Entry)
+	}
+	return file, err
 }
 
 func (s *readSession) findEntry(path, at, changeAt string) (change.Entry, error) {

@@ -49,7 +49,7 @@ func (f *clientFlags) connectProxy(ctx context.Context) (*transport.Dialer, erro
 	if err != nil {
 		return nil, err
 	}
-	if strings.HasPrefix(strings.TrimSpace(config.Servers[0]), transport.SocketPrefix) {
+	if config.UsesLocalProxy() {
 		return nil, newUsageError("the server is %q, but a proxy needs a gateway; pass its URL as --server", config.Servers[0])
 	}
 	return transport.Connect(ctx, config)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 )
@@ -42,6 +43,9 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		flags.put = &save.File{
+			Kind: change.Put, Path: path, BaseVersion: baseFlags.version, BaseSequence: baseFlags.sequence, Mode: mode, Content: data,
+		}
 		return flags.saveChange(command, func(ctx context.Context, store *client.Client) ([]client.Operation, error) {
 			base, err := baseFlags.selectBase(func() (uint64, error) {
 				entry, err := findReplacedEntry(ctx, store, path, baseFlags.isForced)
@@ -51,6 +55,7 @@ func newPutCommand() *cobra.Command {
 				if err == nil && mode == client.ModeKeep {
 					err = gitrules.ValidateFile(path, entry.Mode, data)
 				}
+				flags.put.BaseVersion = entry.Version
 				return entry.Version, err
 			})
 			return []client.Operation{client.Put(path, data, base).WithMode(mode)}, err

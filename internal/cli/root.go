@@ -63,10 +63,28 @@ func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.C
 	return command
 }
 
-func newRootCommand() *cobra.Command {
+// findAgentCommand returns nil unless arguments begin with one of the short commands that agents run. Building all others takes 1 ms.
+func findAgentCommand(arguments []string) *cobra.Command {
+	for _, group := range []string{groupRead, groupWrite} {
+		for _, constructor := range commandConstructors[group] {
+			if command := constructor(); command.Name() == getOptionalArgument(arguments, 0) {
+				return command
+			}
+		}
+	}
+	return nil
+}
+
+// newRootCommand may omit the commands that arguments do not name.
+func newRootCommand(arguments ...string) *cobra.Command {
 	root := &cobra.Command{
 		Use: "cutlog", Short: "A replicated version store for thousands of concurrent agents",
 		Version: version.Get(), SilenceErrors: true, SilenceUsage: true,
+	}
+	defer addValueChecks(root)
+	if command := findAgentCommand(arguments); command != nil {
+		root.AddCommand(command)
+		return root
 	}
 	for _, group := range []string{groupRun, groupWrite, groupRead, groupDirectory, groupGit, groupMeasure} {
 		root.AddGroup(&cobra.Group{ID: group, Title: group})
@@ -77,7 +95,6 @@ func newRootCommand() *cobra.Command {
 		}
 	}
 	root.AddCommand(newVersionCommand())
-	addValueChecks(root)
 	return root
 }
 
@@ -87,7 +104,7 @@ func Run(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal kills the process
-	root := newRootCommand()
+	root := newRootCommand(arguments...)
 	root.SetArgs(arguments)
 	// Any error before this hook has passed is about the command line.
 	isParsed := false

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/save"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
@@ -25,6 +27,8 @@ type writeFlags struct {
 	asJSON        *bool
 	// rebases is a flag of put only.
 	rebases bool
+	// put is the one operation of that command.
+	put *save.File
 }
 
 // buildOperations returns the operations of a command's change.
@@ -82,6 +86,10 @@ func (f *writeFlags) saveChange(command *cobra.Command, build buildOperations) e
 }
 
 func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name string, change client.Change) (client.Receipt, error) {
+	if config, _ := f.getConfig(); f.put != nil && !f.rebases && config.UsesLocalProxy() { // store has come from that config
+		config.HistoryID = store.GetHistoryID()
+		return f.saveThroughProxy(ctx, config, name)
+	}
 	agent, err := store.OpenAgent(ctx, name)
 	if err != nil {
 		return client.Receipt{}, err
@@ -97,11 +105,30 @@ func (f *writeFlags) saveAsAgent(ctx context.Context, store *client.Client, name
 	receipt, err := saveChange(ctx, change)
 	if errors.Is(err, client.ErrUnavailable) && receipt.Status == client.StatusConflict {
 		return receipt, nil // the timeout ended between two attempts
-	} else if errors.Is(err, client.ErrUnavailable) && receipt.Sequence != 0 {
-		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s",
-			err, name, receipt.Sequence, agent.Epoch(), f.formatConnectionFlags())
 	}
-	return receipt, err
+	return receipt, f.adviseOutcomeQuery(err, name, agent.Epoch(), receipt.Sequence)
+}
+
+func (f *writeFlags) saveThroughProxy(ctx context.Context, config transport.ClientConfig, name string) (client.Receipt, error) {
+	dialer, err := transport.Connect(ctx, config)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	defer dialer.Close()
+	agent, err := openThroughProxy(ctx, dialer, name)
+	if err != nil {
+		return client.Receipt{}, err
+	}
+	receipt, err := agent.savePut(ctx, f.message, f.put, f.wait)
+	return receipt, f.adviseOutcomeQuery(err, name, agent.Epoch, receipt.Sequence)
+}
+
+// adviseOutcomeQuery returns err, with a command if the change may still appear.
+func (f *writeFlags) adviseOutcomeQuery(err error, name string, epoch, sequence uint64) error {
+	if errors.Is(err, client.ErrUnavailable) && sequence != 0 {
+		err = fmt.Errorf("%w; check it with: cutlog outcome %s %d --epoch %d%s", err, name, sequence, epoch, f.formatConnectionFlags())
+	}
+	return err
 }
 
 func saveUntilDurable(ctx context.Context, agent *client.Agent, change client.Change) (client.Receipt, error) {

@@ -2,12 +2,13 @@ package protocol
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 // The optional last part is reserved for an export that leaves out some changes, such as those outside a prefix.
-var exportTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-exported-([1-9]\d{0,18})(?:-[0-9a-z-]+)?$`)
+var exportTagPattern = lazyregexp.New(`^git-([0-9a-f]{40}|[0-9a-f]{64})-exported-([1-9]\d{0,18})(?:-[0-9a-z-]+)?$`)
 
 // ExportRecord says that Commit was made from the tree at Position. Its tag is at position 0, so it keeps no tree readable.
 type ExportRecord struct {
@@ -23,7 +24,7 @@ func (r ExportRecord) FormatTagName() string {
 // ParseExportRecords returns the export records among tags.
 func ParseExportRecords(tags []Tag) (records []ExportRecord) {
 	for _, tag := range tags {
-		if match := exportTagPattern.FindStringSubmatch(tag.Name); match != nil {
+		if match := exportTagPattern().FindStringSubmatch(tag.Name); match != nil {
 			position, _ := strconv.ParseUint(match[2], 10, 64) // 19 digits fit
 			records = append(records, ExportRecord{match[1], position})
 		}
@@ -31,7 +32,7 @@ func ParseExportRecords(tags []Tag) (records []ExportRecord) {
 	return records
 }
 
-var settlementTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-settled-(0|[1-9]\d{0,18})$`)
+var settlementTagPattern = lazyregexp.New(`^git-([0-9a-f]{40}|[0-9a-f]{64})-settled-(0|[1-9]\d{0,18})$`)
 
 // FormatSettlementTagName returns the name of the record which says that the import of commit has settled the exports through position.
 func FormatSettlementTagName(commit string, position uint64) string {
@@ -42,7 +43,7 @@ func FormatSettlementTagName(commit string, position uint64) string {
 func ParseSettlementRecords(tags []Tag) map[string]uint64 {
 	positions := map[string]uint64{}
 	for _, tag := range tags {
-		if match := settlementTagPattern.FindStringSubmatch(tag.Name); match != nil {
+		if match := settlementTagPattern().FindStringSubmatch(tag.Name); match != nil {
 			position, _ := strconv.ParseUint(match[2], 10, 64) // 19 digits fit
 			positions[match[1]] = max(positions[match[1]], position)
 		}

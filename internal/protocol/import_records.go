@@ -2,10 +2,11 @@ package protocol
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 // DefaultImportTag names the position at which the newest import was complete.
@@ -38,16 +39,16 @@ const (
 	SourceWins = "source"
 )
 
-var importTagPattern = regexp.MustCompile(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
+var importTagPattern = lazyregexp.New(`^(?:git-([0-9a-f]{40}|[0-9a-f]{64})|import-directory-([0-9a-f]{16}))` +
 	`(?:(-mixed|-superseded)|(-started)(?:-([0-9a-f]{16})(?:-(replace|store|source))?)?)?(?:\.([1-9]\d{0,8}))?$`)
 
 // rollbackTagSuffix follows the name of a start record in that of its rollback record.
 const rollbackTagSuffix = "-rolled-back"
 
-var rootTagPattern = regexp.MustCompile(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40}|[0-9a-f]{64})$`)
+var rootTagPattern = lazyregexp.New(`^git-([0-9a-f]{40}|[0-9a-f]{64})-root-([0-9a-f]{40}|[0-9a-f]{64})$`)
 
 // reuseTagPattern matches a record that only earlier releases wrote.
-var reuseTagPattern = regexp.MustCompile(`^git-(?:[0-9a-f]{40}|[0-9a-f]{64})-reused-([1-9]\d{0,18})$`)
+var reuseTagPattern = lazyregexp.New(`^git-(?:[0-9a-f]{40}|[0-9a-f]{64})-reused-([1-9]\d{0,18})$`)
 
 // ImportRecord ties a position to the import of a git commit or a directory. It is stored as a tag that nobody can move or delete.
 type ImportRecord struct {
@@ -90,9 +91,9 @@ func (r ImportRecord) FormatRollbackTagName() string { return r.FormatTagName() 
 
 // IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of the lineage.
 func IsImportRecordName(name string) bool {
-	return importTagPattern.MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern.MatchString(name) ||
-		reuseTagPattern.MatchString(name) || pathListTagPattern.MatchString(name) || exportTagPattern.MatchString(name) ||
-		settlementTagPattern.MatchString(name) || name == SHA256DirectoryTag
+	return importTagPattern().MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern().MatchString(name) ||
+		reuseTagPattern().MatchString(name) || pathListTagPattern().MatchString(name) || exportTagPattern().MatchString(name) ||
+		settlementTagPattern().MatchString(name) || name == SHA256DirectoryTag
 }
 
 // FormatRootTagName returns the name of the root record which says that commit descends from rootCommit.
@@ -104,7 +105,7 @@ func FormatRootTagName(commit, rootCommit string) string {
 func ParseRootRecords(tags []Tag) map[string][]string {
 	rootCommits := map[string][]string{}
 	for _, tag := range tags {
-		if match := rootTagPattern.FindStringSubmatch(tag.Name); match != nil {
+		if match := rootTagPattern().FindStringSubmatch(tag.Name); match != nil {
 			rootCommits[match[1]] = append(rootCommits[match[1]], match[2])
 		}
 	}
@@ -114,7 +115,7 @@ func ParseRootRecords(tags []Tag) map[string][]string {
 // ParseImportRecords returns the records among tags, oldest first.
 func ParseImportRecords(tags []Tag) (records []ImportRecord) {
 	for _, tag := range tags {
-		if match := importTagPattern.FindStringSubmatch(tag.Name); match != nil {
+		if match := importTagPattern().FindStringSubmatch(tag.Name); match != nil {
 			ordinal, _ := strconv.Atoi(match[7]) // 0 if the name has none
 			winner, isReplace := strings.CutPrefix(match[6], "replace")
 			records = append(records, ImportRecord{

@@ -2,14 +2,15 @@ package protocol
 
 import (
 	"fmt"
-	"regexp"
 	"strconv"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 // PathsAbsent is the PathListRecord.Kind of stored files that the commit lacks. Only earlier releases wrote it.
 const PathsAbsent = "absent"
 
-var pathListTagPattern = regexp.MustCompile(
+var pathListTagPattern = lazyregexp.New(
 	`^git-([0-9a-f]{40}|[0-9a-f]{64})-(` + PathsAbsent + `|100[0-7]{3})-([1-9]\d{0,18})-([1-9]\d{0,18})$`)
 
 // PathListRecord states a fact about paths of Commit. A tag cannot hold them, so they are the assertions
@@ -30,7 +31,7 @@ func (r PathListRecord) FormatTagName() string {
 func ParsePathListRecords(tags []Tag) map[string][]PathListRecord {
 	records := map[string][]PathListRecord{}
 	for _, tag := range tags {
-		if match := pathListTagPattern.FindStringSubmatch(tag.Name); match != nil {
+		if match := pathListTagPattern().FindStringSubmatch(tag.Name); match != nil {
 			firstPosition, _ := strconv.ParseUint(match[3], 10, 64) // 19 digits fit
 			lastPosition, _ := strconv.ParseUint(match[4], 10, 64)
 			records[match[1]] = append(records[match[1]], PathListRecord{match[1], match[2], firstPosition, lastPosition})

@@ -143,7 +143,7 @@ func TestClientsHaveTheRightsOfTheProxysToken(t *testing.T) {
 	local.requireResponse("POST", "/v1/agents/day/open", "", http.StatusForbidden, "permission_denied")
 	local.requireResponse("POST", "/v1/tokens?role=admin", "", http.StatusForbidden, "permission_denied")
 	require.Contains(t, invokeThrough(t, proxy, "text", "put", "a", "--agent", "day").Stderr, "permission_denied")
-	require.Contains(t, invokeThrough(t, proxy, "text", "put", "a", "--agent", "night-1").Stdout, "applied at position 1")
+	require.Contains(t, invokeThrough(t, proxy, "text", "put", "a").Stdout, "applied at position 1 (agent night-cli,")
 	require.Equal(t, testcluster.Result{Stdout: "text"}, invokeThrough(t, proxy, "", "cat", "a"))
 	require.Equal(t, testcluster.Result{Stdout: "a\n"}, invokeThrough(t, proxy, "", "ls"))
 
@@ -157,7 +157,27 @@ func TestClientsHaveTheRightsOfTheProxysToken(t *testing.T) {
 	local.requireResponse("GET", "/v1/files/a?at=1", "", http.StatusUnauthorized, "revoked")
 	require.NoError(t, os.WriteFile(proxy.TokenFile, []byte(createToken()), 0o600))
 	require.Equal(t, "text", local.waitForStatusCode("/v1/files/a", http.StatusOK).body)
-	local.requireResponse("PUT", "/v1/agents/night-1/changes/2", formatCreation("b"), http.StatusOK, `"position":2`)
+	local.requireResponse("PUT", "/v1/agents/night-cli/changes/2", formatCreation("b"), http.StatusOK, `"position":2`)
+}
+
+// These commands use the proxy's HTTP API instead of the Go client.
+func TestCatAndPutHaveTheSameResultsThroughAProxy(t *testing.T) {
+	t.Parallel()
+	direct, proxy := testcluster.Start(t), testcluster.Start(t).StartProxy("")
+	const path = "a b/%41?#\xff"
+	for _, arguments := range [][]string{
+		{"cat", path}, {"put", path, "--mode", "executable", "-m", "\xff"}, {"cat", path, "--json"}, {"put", path},
+		{"put", path, "--base-version", "7", "--json"}, {"put", path, "--base-sequence", "1"}, {"put", path, "--force", "--agent", "a.b"},
+		{"put", "empty", "/dev/null"}, {"cat", "empty", "--json"}, {"cat", path, "--at", "1"},
+		{"cat", path, "--at", "99", "--timeout", "0s"}, {"cat", path, "--at", "no-tag"}, {"cat", path, "--change", "2"},
+		{"put", "b", "--agent", "a/b"}, {"put", "b", "--base-sequence", "99"}, {"put", "b", "--agent", ".."}, {"ls", "--long"},
+	} {
+		stdin := strings.Join(arguments, "\x00")
+		expected, actual := direct.Invoke(testcluster.Invocation{Arguments: arguments, Stdin: stdin}), invokeThrough(t, proxy, stdin, arguments...)
+		require.Equal(t, []any{expected.Stdout, expected.ExitCode}, []any{actual.Stdout, actual.ExitCode}, "%q: %s", arguments, actual.Stderr)
+		expectedWords, actualWords := strings.Fields(expected.Stderr+" - -"), strings.Fields(actual.Stderr+" - -")
+		require.Equal(t, expectedWords[1], actualWords[1], "the error code of %q", arguments)
+	}
 }
 
 func TestRedactionAppliesToTheCacheAtOnce(t *testing.T) {

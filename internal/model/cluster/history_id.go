@@ -3,12 +3,13 @@ package cluster
 import (
 	"fmt"
 	"hash/crc32"
-	"regexp"
 	"strings"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 // restoredIDPattern has the root, and then a nonce and the checksum of the source history's ID, with 8 digits each.
-var restoredIDPattern = regexp.MustCompile(`^[0-9a-f]{32}-[0-9a-f]{16}$`)
+var restoredIDPattern = lazyregexp.New(`^[0-9a-f]{32}-[0-9a-f]{16}$`)
 
 const checksumLength = 8
 
@@ -19,7 +20,7 @@ func GetHistoryRoot(historyID string) string {
 }
 
 // IsRestoredHistoryID reports whether historyID has the form that a restore from copies draws.
-func IsRestoredHistoryID(historyID string) bool { return restoredIDPattern.MatchString(historyID) }
+func IsRestoredHistoryID(historyID string) bool { return restoredIDPattern().MatchString(historyID) }
 
 // MakeRestoredHistoryID returns the ID of a history that continues a copy of the history sourceID.
 func MakeRestoredHistoryID(sourceID string, nonce uint32) string {

@@ -3,21 +3,22 @@ package cluster
 import (
 	"fmt"
 	"net"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 // Names and hosts become directory names, so they cannot hold a slash or start with a dot.
 var (
-	namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-	hostPattern = regexp.MustCompile(`^[A-Za-z0-9:][A-Za-z0-9.:_-]{0,252}$`)
+	namePattern = lazyregexp.New(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	hostPattern = lazyregexp.New(`^[A-Za-z0-9:][A-Za-z0-9.:_-]{0,252}$`)
 )
 
 // ValidateHost checks a DNS name or an IP address.
 func ValidateHost(host string) error {
-	if !hostPattern.MatchString(host) || strings.Contains(host, ":") && net.ParseIP(host) == nil {
+	if !hostPattern().MatchString(host) || strings.Contains(host, ":") && net.ParseIP(host) == nil {
 		return fmt.Errorf("host is %.300q, expected a DNS name or an IP address, without a port", host)
 	}
 	return nil
@@ -33,7 +34,7 @@ func (r Role) Validate() error {
 
 // Validate checks the fields that an operator writes, except the ID.
 func (n *Node) Validate() error {
-	if !namePattern.MatchString(n.Name) {
+	if !namePattern().MatchString(n.Name) {
 		return fmt.Errorf("name is %.100q, expected 1 to 64 characters of A-Z a-z 0-9 . _ - that start with a letter or a digit", n.Name)
 	}
 	if err := n.Role.Validate(); err != nil {

@@ -6,20 +6,21 @@ import (
 	"math"
 	"net/url"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 var (
-	booleanWordPattern = regexp.MustCompile(`^(?i:|true|false|yes|no|on|off)$`)
+	booleanWordPattern = lazyregexp.New(`^(?i:|true|false|yes|no|on|off)$`)
 	// integerPattern captures a C integer literal and git's unit.
-	integerPattern = regexp.MustCompile(`^\s*([-+]?(?:0[xX][[:xdigit:]]+|\d+))([kmgKMG]?)$`)
+	integerPattern = lazyregexp.New(`^\s*([-+]?(?:0[xX][[:xdigit:]]+|\d+))([kmgKMG]?)$`)
 	// curlURLPattern matches the URLs that git gives to curl, with an explicit remote helper or without.
-	curlURLPattern = regexp.MustCompile(`(?s)^(?:(?:http|ftp)s?::(.*)|((?:http|ftp)s?://.*))$`)
+	curlURLPattern = lazyregexp.New(`(?s)^(?:(?:http|ftp)s?::(.*)|((?:http|ftp)s?://.*))$`)
 	// urlPartsPattern captures the port and the path of a URL that has a scheme and a host.
-	urlPartsPattern = regexp.MustCompile(
+	urlPartsPattern = lazyregexp.New(
 		`^[A-Za-z][A-Za-z0-9+.-]*://(?:[^@/?#]*@)?(?:[\w.-]+|\[[\w.:-]+\])(?::(\d*))?(/[^?#]*)?(?:[?#].*)?$`)
 )
 
@@ -43,7 +44,7 @@ func checkRootModulesVariable(variable configVariable) error {
 		return nil
 	}
 	number, isInteger := parseInteger(variable.value)
-	switch isBoolean := isInteger || booleanWordPattern.MatchString(variable.value); key {
+	switch isBoolean := isInteger || booleanWordPattern().MatchString(variable.value); key {
 	case "url", "path", "ignore", "branch":
 		isValid = variable.hasValue
 	case "update":
@@ -63,7 +64,7 @@ func checkRootModulesVariable(variable configVariable) error {
 
 // parseInteger reads a 32-bit integer as git's configuration does.
 func parseInteger(value string) (number int64, isValid bool) {
-	match := integerPattern.FindStringSubmatch(value)
+	match := integerPattern().FindStringSubmatch(value)
 	if match == nil {
 		return 0, false
 	}
@@ -104,7 +105,7 @@ func checkModulesVariable(variable configVariable) error {
 func isSubmoduleURL(address string) bool {
 	escapedPart := address[max(strings.IndexByte(address, ':'), 0):] // git does not decode a scheme
 	hasNewline := strings.Contains(address, "\n") || strings.Contains(strings.ToLower(escapedPart), "%0a")
-	if match := curlURLPattern.FindStringSubmatch(address); match != nil {
+	if match := curlURLPattern().FindStringSubmatch(address); match != nil {
 		return !hasNewline && isCurlURL(match[1]+match[2])
 	}
 	remainder := strings.ReplaceAll(address, `\`, "/")
@@ -122,7 +123,7 @@ func isSubmoduleURL(address string) bool {
 
 // isCurlURL reports whether git can normalize address.
 func isCurlURL(address string) bool {
-	parts := urlPartsPattern.FindStringSubmatch(address)
+	parts := urlPartsPattern().FindStringSubmatch(address)
 	if _, err := url.PathUnescape(address); err != nil || parts == nil {
 		return false
 	}

@@ -55,6 +55,12 @@ func NewServerDialer(servers []string, dialTCP DialFunc) DialFunc {
 	return dialTCP
 }
 
+// UsesLocalProxy reports whether c.Servers are sockets.
+func (c ClientConfig) UsesLocalProxy() bool {
+	urls, _, _ := parseSockets(c.Servers)
+	return urls != nil
+}
+
 // UsesLocalProxy reports whether the configured servers are sockets.
 func (d *Dialer) UsesLocalProxy() bool { return d.tlsConfig == nil && len(d.proxies) > 0 }
 

@@ -82,7 +82,7 @@ func ListRecordedExports(ctx context.Context, tags []client.Tag, repository *git
 }
 
 func parseTrailers(commit string, text []byte, isRewritten bool) (exports []Export) {
-	for _, match := range copiedTrailersPattern.FindAllSubmatch(text, -1) {
+	for _, match := range copiedTrailersPattern().FindAllSubmatch(text, -1) {
 		exported := newExportedCommit(nil, match[1], match[2])
 		exports = append(exports, Export{commit, exported.Position, exported.HistoryHash, isRewritten})
 	}

@@ -1,8 +1,9 @@
 package lineage
 
 import (
-	"regexp"
 	"strconv"
+
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 const (
@@ -16,11 +17,11 @@ const (
 )
 
 var (
-	exportedCommitPattern = regexp.MustCompile(`^tree \w+\n(?:parent (\w+)\n)?(?:parent \w+\n)?author .*\ncommitter ` + Identity +
+	exportedCommitPattern = lazyregexp.New(`^tree \w+\n(?:parent (\w+)\n)?(?:parent \w+\n)?author .*\ncommitter ` + Identity +
 		` .*\n\n(?s:.*)\n` + trailersPattern + `\n$`)
 	// copiedTrailersPattern also matches in the message of a rebased or squashed export.
-	copiedTrailersPattern = regexp.MustCompile(trailersPattern)
-	skippedImportPattern  = regexp.MustCompile(`(?m)^` + SkippedImportTrailer + `(.*)`)
+	copiedTrailersPattern = lazyregexp.New(trailersPattern)
+	skippedImportPattern  = lazyregexp.New(`(?m)^` + SkippedImportTrailer + `(.*)`)
 )
 
 // ExportedCommit is what the commit of an export says about it.
@@ -39,12 +40,12 @@ func newExportedCommit(firstParent, positionDigits, historyHash []byte) *Exporte
 
 // ParseExportedCommit returns nil for any other commit.
 func ParseExportedCommit(content []byte) *ExportedCommit {
-	match := exportedCommitPattern.FindSubmatch(content)
+	match := exportedCommitPattern().FindSubmatch(content)
 	if match == nil {
 		return nil
 	}
 	exported := newExportedCommit(match[1], match[2], match[3])
-	for _, skipped := range skippedImportPattern.FindAllSubmatch(content, -1) {
+	for _, skipped := range skippedImportPattern().FindAllSubmatch(content, -1) {
 		exported.SkippedImports = append(exported.SkippedImports, string(skipped[1]))
 	}
 	return exported
