@@ -82,7 +82,7 @@ func (r *syncRun) moveStagedFile(directory *os.Root, name string, u *update) err
 		err = r.linkStagedFile(u.replacement.stagedPath, u.target.Path)
 	}
 	if err == nil {
-		r.logInstallation(u.replacement)
+		r.logInstallation(u.replacement.stagedPath)
 	}
 	return err
 }

@@ -50,7 +50,7 @@ func (c *Checkout) rebuildInstallLog(state *transaction) error {
 			return c.database.NewDamageError(err)
 		}
 		if isDisplaced(path, committed.replaced.sha256) {
-			c.logInstallation(&committed.replacement)
+			c.logInstallation(committed.stagedPath)
 		}
 	}
 	return err

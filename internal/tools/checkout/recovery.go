@@ -69,7 +69,8 @@ func (r *syncRun) recoverStagedFiles() error {
 		if err := codec.Decode([]byte(intents[path]), &committed); err != nil {
 			return err
 		}
-		result, err := r.recoverIntent(cursor, path, &committed, isLogged[committed.formatLogLine()])
+		isInstalled := isLogged[formatLogLine(committed.stagedPath)] || r.isInLoggedDirectory(isLogged, path, committed.stagedPath)
+		result, err := r.recoverIntent(cursor, path, &committed, isInstalled)
 		if err != nil {
 			return fmt.Errorf("recover %q: %w", path, err)
 		} else if result != nil {

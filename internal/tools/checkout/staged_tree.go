@@ -16,7 +16,7 @@ import (
 
 // selectStagedTree returns "" if the batch must stage its files separately.
 func (r *syncRun) selectStagedTree() string {
-	if r.GetPosition() != 0 || r.lazy != nil || r.aliases != nil {
+	if r.GetPosition() != 0 || r.lazy != nil || r.aliases != nil || r.lacksAtomicExchange.Load() {
 		return ""
 	}
 	return stagingDirectory + "/" + rand.Text()
@@ -40,25 +40,40 @@ func (r *syncRun) stageInTree(stagingCursor *localfs.Cursor, u *update, content 
 	return err
 }
 
-// installStagedDirectories renames the highest directories of the staged tree that the checkout lacks. It returns the updates that remain.
-func (r *syncRun) installStagedDirectories(ctx context.Context, staged []*update) (remaining []*update, err error) {
-	if r.stagedTree == "" || r.lacksAtomicExchange.Load() {
-		return staged, nil
+// installStagedTree renames the files at the top separately, and then the highest directories that the checkout lacks.
+func (r *syncRun) installStagedTree(ctx context.Context, staged []*update) error {
+	var separate, nested []*update
+	for _, u := range staged {
+		if strings.HasPrefix(u.replacement.stagedPath, r.stagedTree) && strings.Contains(u.target.Path, "/") {
+			nested = append(nested, u)
+		} else {
+			separate = append(separate, u)
+		}
+	}
+	if err := r.processUpdates(ctx, separate, r.installStagedFile); err != nil {
+		return err
 	}
 	// A write in the tree gets a later timestamp than this.
 	now, err := r.readFileSystemClock()
 	if err != nil {
-		return nil, err
+		return err
 	}
+	moved, remaining := r.renameDirectories(nested)
+	err = r.processChunks(ctx, moved, func(_ context.Context, cursor *localfs.Cursor, chunk []*update) error {
+		return r.confirmInstallations(cursor, chunk, now)
+	})
+	if err != nil {
+		return err
+	}
+	return r.processUpdates(ctx, remaining, r.installStagedFile)
+}
+
+// renameDirectories splits nested by whether a directory's rename has installed the file.
+func (r *syncRun) renameDirectories(nested []*update) (moved, remaining []*update) {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
-	var moved []*update
 	var lastParent, lastInstalled string
-	for _, u := range staged {
-		if !strings.HasPrefix(u.replacement.stagedPath, r.stagedTree) {
-			remaining = append(remaining, u)
-			continue
-		}
+	for _, u := range nested {
 		parent := localfs.GetParentPath(u.target.Path)
 		isMoved := lastInstalled != "" && change.HasPrefix(u.target.Path, lastInstalled)
 		if !isMoved && parent != lastParent {
@@ -71,9 +86,18 @@ func (r *syncRun) installStagedDirectories(ctx context.Context, staged []*update
 			remaining = append(remaining, u)
 		}
 	}
-	return remaining, r.processChunks(ctx, moved, func(_ context.Context, cursor *localfs.Cursor, chunk []*update) error {
-		return r.confirmInstallations(cursor, chunk, now)
-	})
+	return moved, remaining
+}
+
+// isInLoggedDirectory reports whether the line of a directory shows that the file at path came from stagedPath.
+// An absent file may have been deleted before that directory's rename, so only its own line counts.
+func (r *syncRun) isInLoggedDirectory(isLogged map[string]bool, path, stagedPath string) bool {
+	for directory := localfs.GetParentPath(stagedPath); directory != ""; directory = localfs.GetParentPath(directory) {
+		if isLogged[formatLogLine(directory)] {
+			return r.hasPath(path)
+		}
+	}
+	return false
 }
 
 // installAncestor returns the directory above path that it has renamed into the checkout, or "".
@@ -93,6 +117,7 @@ func (r *syncRun) installAncestor(cursor *localfs.Cursor, path string) string {
 			return ""
 		}
 		if err := localfs.RenameExclusive(r.root, stagedPath, parent, name); err == nil {
+			r.logInstallation(stagedPath)
 			return directory
 		} else if !errors.Is(err, fs.ErrExist) {
 			return ""
@@ -103,7 +128,7 @@ func (r *syncRun) installAncestor(cursor *localfs.Cursor, path string) string {
 
 // confirmInstallations blocks the files that were deleted before their directory's rename, which would pass for the user's deletions.
 func (r *syncRun) confirmInstallations(cursor *localfs.Cursor, chunk []*update, renameTime uint64) error {
-	installed := make([]*replacement, 0, len(chunk))
+	installed := make([]string, 0, len(chunk))
 	for _, u := range chunk {
 		var info fs.FileInfo
 		directory, name, err := cursor.OpenParent(u.target.Path)
@@ -116,7 +141,7 @@ func (r *syncRun) confirmInstallations(cursor *localfs.Cursor, chunk []*update, 
 		} else if err != nil {
 			return err
 		}
-		if installed = append(installed, u.replacement); computeSignature(info) == u.stagedSignature {
+		if installed = append(installed, u.replacement.stagedPath); computeSignature(info) == u.stagedSignature {
 			u.signature = u.stagedSignature.discardIfRacy(renameTime)
 		}
 	}

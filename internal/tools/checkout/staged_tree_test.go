@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -46,20 +47,30 @@ func TestStagedDirectoryReplacesNothingAndHidesNoMissingFile(t *testing.T) {
 	}
 }
 
-func TestRecoveryKnowsTheEditedFilesOfAnInstalledDirectory(t *testing.T) {
+func TestRecoveryOfAStagedDirectory(t *testing.T) {
 	const path = "new directory/100%\nedited"
-	for _, isInstalled := range []bool{false, true} {
-		f := newRaceFixture(t)
-		updates := f.stageTree(path)
-		require.NoError(t, f.commitIntents(updates))
-		if !isInstalled {
-			f.requireRecovered(path, 0, "")
-			continue
-		}
-		remaining, err := f.installStagedDirectories(t.Context(), updates)
-		require.NoError(t, err)
-		require.Empty(t, remaining)
-		require.NoError(t, f.root.WriteFile(path, []byte("edit"), 0o666))
-		f.requireRecovered(path, 2, "")
+	for name, test := range map[string]struct {
+		interrupt       func(f *raceFixture, updates []*update) error
+		expectedVersion uint64
+	}{
+		"not renamed": {func(*raceFixture, []*update) error { return nil }, 0},
+		"edited after the rename": {func(f *raceFixture, updates []*update) error {
+			f.renameDirectories(updates)
+			return f.root.WriteFile(path, []byte("edit"), 0o666)
+		}, 2},
+		"deleted before the rename": {func(f *raceFixture, updates []*update) error {
+			defer f.renameDirectories(updates)
+			return f.root.Remove(updates[0].replacement.stagedPath)
+		}, 0},
+		"deleted after the installation": {func(f *raceFixture, updates []*update) error {
+			return errors.Join(f.installStagedTree(f.t.Context(), updates), f.root.Remove(path))
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newRaceFixture(t)
+			updates := f.stageTree(path)
+			require.NoError(t, errors.Join(f.commitIntents(updates), test.interrupt(f, updates)))
+			f.requireRecovered(path, test.expectedVersion, "")
+		})
 	}
 }

@@ -44,7 +44,7 @@ func (p *replacement) isExchange() bool { return p.staged.hasContent() && p.repl
 func (p *replacement) getPreservedName() string { return path.Base(p.stagedPath) }
 
 // formatLogLine returns the line of installLog, which has no white space.
-func (p *replacement) formatLogLine() string { return (&url.URL{Path: p.stagedPath}).EscapedPath() }
+func formatLogLine(stagedPath string) string { return (&url.URL{Path: stagedPath}).EscapedPath() }
 
 type intent struct {
 	replacement
@@ -118,9 +118,8 @@ func (r *syncRun) installStagedFiles(ctx context.Context, updates []*update) err
 	if err := r.commitIntents(staged); err != nil {
 		return err
 	}
-	staged, err := r.installStagedDirectories(ctx, staged)
-	if err != nil {
-		return err
+	if r.stagedTree != "" {
+		return r.installStagedTree(ctx, staged)
 	}
 	return r.processUpdates(ctx, staged, r.installStagedFile)
 }
@@ -186,7 +185,7 @@ func (r *syncRun) finishReplacement(cursor *localfs.Cursor, path string, pending
 	case localfs.GetInode(found.info) == pending.stagedInode || found.fileState == pending.staged:
 		return reasonConcurrentEdit, r.abandonStagedFile(path, pending)
 	case blockReason == "":
-		r.logInstallation(pending)
+		r.logInstallation(pending.stagedPath)
 		return "", r.retireFile(path, pending.stagedPath, pending.replaced)
 	}
 	if err := r.exchangeStagedFile(cursor, path, pending.stagedPath); err != nil && !localfs.IsAbsent(err) {
@@ -212,10 +211,10 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 }
 
 // logInstallation ignores errors, and does not flush: without the line, a recovery compares contents.
-func (c *Checkout) logInstallation(installed ...*replacement) {
+func (c *Checkout) logInstallation(stagedPaths ...string) {
 	var lines []byte
-	for _, current := range installed {
-		lines = append(append(lines, current.formatLogLine()...), '\n')
+	for _, stagedPath := range stagedPaths {
+		lines = append(append(lines, formatLogLine(stagedPath)...), '\n')
 	}
 	if file, err := c.root.OpenFile(installLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND|syscall.O_NONBLOCK, 0o666); err == nil {
 		_, _ = file.Write(lines)
