@@ -173,7 +173,8 @@ func TestCatAndPutHaveTheSameResultsThroughAProxy(t *testing.T) {
 		{"put", "b", "--agent", "a/b"}, {"put", "b", "--base-sequence", "99"}, {"put", "b", "--agent", ".."}, {"ls", "--long"},
 	} {
 		stdin := strings.Join(arguments, "\x00")
-		expected, actual := direct.Invoke(testcluster.Invocation{Arguments: arguments, Stdin: stdin}), invokeThrough(t, proxy, stdin, arguments...)
+		expected := direct.Invoke(testcluster.Invocation{Arguments: arguments, Stdin: stdin})
+		actual := invokeThrough(t, proxy, stdin, arguments...)
 		require.Equal(t, []any{expected.Stdout, expected.ExitCode}, []any{actual.Stdout, actual.ExitCode}, "%q: %s", arguments, actual.Stderr)
 		expectedWords, actualWords := strings.Fields(expected.Stderr+" - -"), strings.Fields(actual.Stderr+" - -")
 		require.Equal(t, expectedWords[1], actualWords[1], "the error code of %q", arguments)
