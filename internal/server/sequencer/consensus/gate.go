@@ -85,6 +85,8 @@ type gate struct {
 	// named, and pending the later memberships in this attempt's responses.
 	committed raftstore.AppliedState
 	pending   []Membership
+	// committedSource is the last peer whose response raised committed, or 0.
+	committedSource cluster.NodeID
 	// isIdle is set while the node is in none of those memberships.
 	isIdle       bool
 	isOverridden bool
@@ -147,6 +149,14 @@ func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateRespon
 	if g.host.observeIncarnations(response.Incarnations); g.query.Nonce == 0 {
 		return
 	}
+	if peer == g.committedSource && response.Applied.IsBefore(g.committed.Entry) {
+		g.forgetCommitted()
+		g.startAttempt()
+		return
+	}
+	if g.committed.Entry.IsBefore(response.Applied) {
+		g.committedSource = peer
+	}
 	g.responses[peer], g.needsEvaluation = response, true
 	g.isOverridden = g.isOverridden || response.IsOverridden
 	if g.learnMemberships(response) {
@@ -176,6 +186,9 @@ func (g *gate) learnMemberships(response *protocol.GateResponse) (isNew bool) {
 	}
 	return isNew
 }
+
+// forgetCommitted is as safe as a restart. The source may have discarded a log from before a restore, whose entries no voter has.
+func (g *gate) forgetCommitted() { g.committed, g.committedSource = raftstore.AppliedState{}, 0 }
 
 func (g *gate) listMemberships() []Membership {
 	return append([]Membership{g.committed.Membership}, g.pending...)
@@ -214,8 +227,7 @@ func (g *gate) advanceRound() {
 		return
 	}
 	if g.query.Nonce == 0 && g.hasPassed {
-		// A restart would forget it too. Its source may have discarded a log from before a restore.
-		g.committed = raftstore.AppliedState{}
+		g.forgetCommitted()
 	}
 	if g.query.Nonce == 0 || now >= g.attemptDeadline {
 		g.startAttempt()
