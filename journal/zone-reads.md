@@ -13,3 +13,9 @@ A client chose among a group's indexers by expected wait, so with three zones tw
 | **Three calls in a row that are overtaken or take over 20 ms; or a failure; or silence** | Chosen. Hedges still cover each single late read. |
 
 The first two were rejected by reasoning, not measured. A slow indexer competes by expected wait as before, so when all are slow the load still spreads. Its last latency decays, and one read in time restores it.
+
+## Placement
+
+A pair lacks one of three zones, so a third of all reads would cross whatever the client does. New groups therefore have three members once the indexers are in three zones, and `cluster init` plans three
+by default. That stores a third copy, which [larger clusters have anyway](burst.md). The zones of replaced indexers count, or the loss of a zone would split the groups into pairs and move slots in the middle of the outage.
+When the zone returns, repair exchanges a group's second member in one zone for the returned spare. Existing pairs are not merged: that would add half to every disk at an upgrade.

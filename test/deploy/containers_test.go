@@ -93,3 +93,12 @@ func TestCertificatesNameALoadBalancer(t *testing.T) {
 	result := d.invoke("", "cluster", "init", "other", "--hosts-file", "hosts.txt", "--tls-name", "cutlog.example:443")
 	require.Equal(t, 2, result.ExitCode, result.Stderr)
 }
+
+func TestDefaultPlanHasAnIndexerInEachOfThreeZones(t *testing.T) {
+	t.Parallel()
+	d := &deployment{t: t, directory: t.TempDir()}
+	d.run("cluster", "init", "config", "--host", "a.example zone=1", "--host", "b.example zone=2", "--host", "c.example zone=3")
+	view := d.loadFile().GetView()
+	require.Len(t, view.Groups, 1)
+	require.Len(t, view.ListZones(view.Groups[0].Members), 3)
+}

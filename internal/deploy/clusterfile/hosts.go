@@ -47,6 +47,17 @@ func ParseHosts(source string, data []byte) ([]Host, error) {
 	return hosts, nil
 }
 
+// CountZones counts the zones of those of hosts, from ParseHosts, that accept role.
+func CountZones(hosts []Host, role cluster.Role) int {
+	zones := map[string]bool{}
+	for _, host := range hosts {
+		if host.Zone != "" && (host.Roles == nil || slices.Contains(host.Roles, role)) {
+			zones[host.Zone] = true
+		}
+	}
+	return len(zones)
+}
+
 func parseHost(fields []string) (Host, error) {
 	host := Host{Name: fields[0]}
 	for _, field := range fields[1:] {

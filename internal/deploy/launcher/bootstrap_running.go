@@ -18,8 +18,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-// runningBootstrapTimeout bounds each wait: for the voters to listen, and for their first leader.
-const runningBootstrapTimeout = time.Minute
+const (
+	// runningBootstrapTimeout bounds each wait: for the voters to listen, and for their first leader.
+	runningBootstrapTimeout = time.Minute
+	headTimeout             = 10 * time.Second
+)
 
 // ErrAlreadyBootstrapped is the result of RunOnVoters for a cluster that runs, and holds no change yet.
 var ErrAlreadyBootstrapped = errors.New("a cluster is bootstrapped once, and this one is running already")
@@ -66,7 +69,7 @@ func (b Bootstrap) RunOnVoters(ctx context.Context, clusterFilePath string, tlsC
 }
 
 func (b Bootstrap) describeRunningCluster(ctx context.Context, dialer *transport.Dialer) error {
-	ctx, cancel := context.WithTimeout(ctx, runningBootstrapTimeout)
+	ctx, cancel := context.WithTimeout(ctx, headTimeout)
 	defer cancel()
 	head, err := control.NewClient(dialer).FetchCommittedHead(ctx)
 	if err == nil && head == 0 && b.RestoreURL == "" {

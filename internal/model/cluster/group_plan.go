@@ -10,6 +10,7 @@ const MinGroupHostCount = 2
 
 // Beyond maxPairCount groups, each has three indexers. Among so many, some pair has two slow
 // machines, and the survivor of a pair cannot carry a burst (journal/burst.md).
+// In three zones each has three from the start, so that every zone's clients find their slots in it.
 const maxPairCount, largeGroupSize = 16, 3
 
 // LeaveRule reports whether an indexer may leave for another group. remainder is its group without it.
@@ -93,7 +94,7 @@ func (p *groupPlanner) formGroup() bool {
 	trial := *p
 	trial.groups, trial.unassigned = cloneGroups(p.groups), slices.Clone(p.unassigned)
 	size, members := MinGroupHostCount, []NodeID(nil)
-	if len(p.groups) >= maxPairCount {
+	if len(p.groups) >= maxPairCount || p.view.countZones(Indexer) >= MinZoneCount {
 		size = largeGroupSize
 	}
 	indexerCount := len(p.unassigned)
@@ -199,8 +200,10 @@ func (p *groupPlanner) assignRemainder() {
 		p.appendGroup()
 	}
 	for _, id := range p.unassigned {
+		added, _ := p.view.FindNode(id)
+		countInZone := func(group *Group) int { return len(p.view.ListNodesInZone(p.listRemaining(*group), added.Zone)) }
 		slices.MinFunc(p.listReceivers(), func(a, b *Group) int {
-			return cmp.Compare(len(p.listRemaining(*a)), len(p.listRemaining(*b)))
+			return cmp.Or(cmp.Compare(len(p.listRemaining(*a)), len(p.listRemaining(*b))), cmp.Compare(countInZone(a), countInZone(b)))
 		}).Add(id)
 	}
 }

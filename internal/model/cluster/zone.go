@@ -24,10 +24,12 @@ func (v *View) ListZones(nodes []NodeID) (zones []string) {
 }
 
 // CountZones counts the zones of the members, and those of the replaced nodes, which may return.
-func (v *View) CountZones() int {
+func (v *View) CountZones() int { return v.countZones(Roles...) }
+
+func (v *View) countZones(roles ...Role) int {
 	var ids []NodeID
 	for index := range v.Nodes {
-		if node := &v.Nodes[index]; node.Zone != "" && (!node.Removed || v.IsReplaced(node.ID)) {
+		if node := &v.Nodes[index]; node.Zone != "" && slices.Contains(roles, node.Role) && (!node.Removed || v.IsReplaced(node.ID)) {
 			ids = append(ids, node.ID)
 		}
 	}
@@ -85,6 +87,16 @@ func (v *View) FindCriticalZone(set ReplicaSet) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// FindCrowdedZone is FindCriticalZone, but also returns a zone with several members of a group that lacks another zone.
+// That zone's clients read the group's slots across zones.
+func (v *View) FindCrowdedZone(set ReplicaSet) (string, bool) {
+	zones := v.ListZones(set.Members)
+	if set.Role == Indexer && len(zones) < min(len(set.Members), v.countZones(Indexer)) {
+		set.ToleratedCount = min(set.ToleratedCount, 1)
+	}
+	return v.FindCriticalZone(set)
 }
 
 // DescribeCriticalZones returns one text for each replica set that the loss of one zone would stop.

@@ -205,7 +205,7 @@ func (r *Repairer) restoreZoneTolerance(plan *repairPlan) bool {
 		return false
 	}
 	for _, set := range view.ListReplicaSets() {
-		zone, found := view.FindCriticalZone(set)
+		zone, found := view.FindCrowdedZone(set)
 		if !found || !r.isSettled(view, set) {
 			continue
 		}
