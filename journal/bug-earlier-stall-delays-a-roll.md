@@ -1,4 +1,4 @@
-# An earlier stall delays the move from a hung shard (open)
+# An earlier stall delays the move from a hung shard
 
 **Found by** an independent tester (a model) of the write path. It is a regression of 2407873, which ended repeated rolls on unevenly slow disks.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The comparison with the fast third replica now waits for four times `slowFlush`. That value lasts for a minute, or until the client's next fast record.
 
-**Not fixed.** No fix was tried. A stall in which no replica was fast says nothing about uneven disks, so it probably should not count for that comparison.
-The commit stays: without it, unevenly slow disks cause a roll about every 2 s for as long as they last, and without its predecessor a pipelining agent waits 12 s for every pair of hung disks.
+**Fix.** A stall in which no replica was fast says nothing about uneven disks, so it no longer counts for that comparison. Removing the rule was no option: without it, unevenly slow disks cause a roll about every 2 s.
 
-**Test.** None.
+**A related wait.** After one roll the comparison was off until the next acknowledgement, so a move that reached two hung disks waited for the quadrupled flush timeout, 12 s. The comparison now needs
+a quarter of that timeout: 3 s, then 12 s. A shorter time would cause a second roll on disks that flush in 2 s, which `TestPartialOutageOfTwoDisksInEveryShardCausesOneRoll` forbids.
+
+**Tests.** `TestPartialOutageOfTwoDisksAfterAStallOfAllMovesTheWriter` and `TestPartialOutageOfTwoDisksInTheNextShardCausesASecondRoll`, each with a mutant.

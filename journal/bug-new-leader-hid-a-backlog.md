@@ -10,14 +10,16 @@ The status lists such segments after six announcements of their ends, about 3 s.
 
 **Fix.** A leader lists at once the uncut segments that were closed before its term. The simulator's check is unchanged.
 
-**Still open.** The status does not list open segments whose saves wait for a cut. While the header budget is full, the segment that was cut last tends to be fetched first again,
+**Open segments.** The status did not list open segments whose saves wait for a cut. While the header budget is full, the segment that was cut last tends to be fetched first again,
 so one agent's backlog delays the others': here one segment got 69% of the fetched runs.
-The leader does not know an open segment's tail, and a log server rarely asks for the cut of a tail that moves. So a fix needs the age of the oldest uncut save from the resolvers,
-and a threshold that a healthy burst does not reach. It was not built. The case has been seen only in the simulator.
+The leader does not know an open segment's tail, and a log server rarely asks for the cut of a tail that moves. We first expected the resolvers to report the oldest uncut save,
+but they do not know the saves whose reports never arrive. Now a log server samples one durable record of each open segment. If it has not learned of its cut after 5 s, it asks three sequencers in turn, and then lists it.
+The first version took any record that a peer had reached for durable, and four seeds with a writer that sends different records never got a clean status; it now compares hashes.
+That costs a healthy cluster at most one more queried ID for each busy segment and replica in 5 s. The order of the fetches is unchanged.
 
 A backlog of copying is a different case, and could not be reproduced: a replica that lacks records of an open, uncut segment is degraded within a second, from its peers' tails.
 
 **Cost.** After an election the status can list a recently closed segment until its cut.
 
 **Tests.** `TestNewLeaderListsUncutClosedSegmentsAtOnce`, and in the simulator `TestNewLeaderListsABacklog` with its mutant.
-For open segments, `TestHealthListsMissingRecordsOfAnOpenSegment` and the expected failure `TestKnownIssueStatusOmitsUncutSavesOfAnOpenSegment`.
+For open segments, `TestHealthListsMissingRecordsOfAnOpenSegment` and `TestStatusListsABacklogOfAnOpenSegment`, with two mutants.

@@ -8,6 +8,9 @@
 
 **Fix.** It also does so once every member has reported the same position for a second. As before, it moves only to an indexer that has shown a later position, or that responds while its own is silent.
 
-**Cost.** While the whole history is stopped, a waiting client queries one more group each second. It does not query all groups, so an agent still waits if the next group is in the same partition.
+**Cost.** While the whole history is stopped, a waiting client queries one more group each second.
 
-**Tests.** `TestPartialOutageOfAGroupAndAResolverDelaysNoOutcome`, with a mutant.
+**Second fix.** An agent still waited if the next group was in the same partition. Querying all groups would cost 500,000 queries a second from 4,000 agents on 42 groups, exactly while the history is stopped.
+So the remaining groups take turns of 3 s, which a comparison needs, and a client queries at most three responding groups at a time. With half of the groups partitioned, that adds a few turns.
+
+**Tests.** `TestPartialOutageOfAGroupAndAResolverDelaysNoOutcome`, and `TestPartialOutageOfAllGroupsButOneDelaysOutcomesBriefly`, each with a mutant.

@@ -15,16 +15,18 @@ The voter that held the first ones returned, and waited at its start gate. Nothi
 **Fix.** For the first, a starting sequencer moves its witness record to the state that it has loaded, if that state has the same history ID and includes the record.
 It then reports what a record without lag would, so a cluster that has lost nothing cannot stop.
 
-The second stays open. The voter now notices a leader's message that contradicts its last applied entry, and the status names the remedy: a restart, and then an empty directory.
+For the second, the voter notices a leader's message that contradicts its last applied entry. If a current voter said at the gate that it has all of this voter's commands, it renames its state and rejoins empty.
+A voter that has applied commands since its gate still needs a restart, which the status says; only `override-gate` leads there, so an operator is present.
 
 Rejected designs:
 
 - The leader could take the point in a gate query as evidence. That query names no history, and one that is queued during a restore would stop the restored cluster.
-- The diverged voter could discard its Raft state by itself. The entries after its commit index may be the only copy of published cuts.
+- The diverged voter could discard its Raft state without that response, but it may hold the only copy of published cuts. We first rejected every discard because of the entries after its commit index.
+  That was wrong: with a commit index one lower, Raft overwrites those same entries.
 
 **Limit.** A voter stores a commit index with its next record, so its last commit before a crash may be no evidence. A voter that was only cut off reports the commits after its last verdict once it restarts.
 
 **Cost.** None in normal operation. A loss that only a voter's Raft state shows now stops the cluster.
 
-**Tests.** `TestRaftStateOfAReturningVoterIsEvidenceOfLostCommits`, `TestLoadedCommitsOnlyExtendTheWitnessRecord`, `TestStatusNamesTheRemedyForADivergedVoter`,
-`TestKnownIssueVoterWithAReplacedEmptyEntryDoesNotCatchUp`, and the simulator's mutant "a starting sequencer reports only its witness file".
+**Tests.** `TestRaftStateOfAReturningVoterIsEvidenceOfLostCommits`, `TestLoadedCommitsOnlyExtendTheWitnessRecord`, 
+`TestDivergedVoterThatLostNoCommandRejoinsEmpty`, and the simulator's mutant "a starting sequencer reports only its witness file".

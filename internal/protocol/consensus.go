@@ -127,6 +127,8 @@ type GateResponse struct {
 	Origin DirectoryOrigin
 	// Point is the commit point at Applied.
 	Point CommitPoint
+	// IncludesQueryPoint means that the state at Applied has every command through Query.Applied.
+	IncludesQueryPoint bool
 	// Incarnations are the newest that the sender knows.
 	Incarnations []Incarnation
 }
@@ -145,6 +147,7 @@ func (m *GateResponse) Code(c *codec.Coder) {
 	c.Bool(&m.IsOverridden)
 	codec.Uint(c, &m.Origin)
 	m.Point.Code(c)
+	c.Bool(&m.IncludesQueryPoint)
 	codec.Values(c, &m.Incarnations)
 }
 

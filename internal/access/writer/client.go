@@ -61,6 +61,8 @@ type Client struct {
 	// slowFlush is the longest wait that a roll did not avoid, or the lowest latency of a record since.
 	// It counts until slowFlushExpiry.
 	slowFlush, slowFlushExpiry time.Duration
+	// isSlowFlushUneven means that one replica was fast during such a wait.
+	isSlowFlushUneven bool
 	// registerAt is the time of the next registerIdleLogs, or Never.
 	registerAt time.Duration
 

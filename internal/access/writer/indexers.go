@@ -7,6 +7,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// groupTurnLength covers the two queries that a comparison of indexers needs.
+const groupTurnLength = 3 * MaxRetryInterval
+
 // indexerState is what an indexer's last two statuses have said.
 type indexerState struct {
 	queriedAt                  time.Duration
@@ -53,16 +56,25 @@ func (p *peer) isWorseThan(other *peer, now, minSilence time.Duration) bool {
 // listCandidates returns the members of the agent's group, in the order of preference. It adds
 // the next group while all so far are silent, and also if those of the agent's own have no feed or are stalled.
 // A group that is partitioned together with a resolver has a feed, and only another group shows that the history advances.
+// The next may be in the same partition, so the remaining groups then take turns, one at a time.
 func (w *watch) listCandidates(now, timeout time.Duration) (candidates []*peer) {
-	for members := range w.client.config.Views.Get().OrderIndexers(w.agent) {
-		isOwner, isUsable := len(candidates) == 0, false
+	view, groupCount, turnIndex := w.client.config.Views.Get(), 0, 0
+	for members := range view.OrderIndexers(w.agent) {
+		if groupCount++; groupCount <= turnIndex {
+			continue
+		}
+		isResponding, isAdvancing := false, false
 		for _, node := range members {
 			member := w.client.getPeer(node)
-			isSilent := member.disconnected || member.getSilence(now) >= timeout
-			candidates, isUsable = append(candidates, member), isUsable || !isSilent && (!isOwner || !member.isLagging && !member.isStalled)
+			if candidates = append(candidates, member); !member.disconnected && member.getSilence(now) < timeout {
+				isResponding, isAdvancing = true, isAdvancing || !member.isLagging && !member.isStalled
+			}
 		}
-		if isUsable {
+		if isAdvancing || isResponding && turnIndex > 0 {
 			break
+		}
+		if isResponding && groupCount > 1 {
+			turnIndex = groupCount + int(now/groupTurnLength)%max(len(view.ListGroups())-groupCount, 1)
 		}
 	}
 	return candidates

@@ -176,8 +176,8 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 		l.replicator.proof = l.records.getEntry(quorumTail).signatures
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
 		latency := now - l.records.getEntry(quorumTail).admittedAt
-		l.markDurable(now, quorumTail)
 		l.resetRollBackoff(now, latency)
+		l.markDurable(now, quorumTail)
 		l.restartReplicationTimers(now)
 		l.admitRecords(now)
 		l.scheduleProbeIfDegraded(now)

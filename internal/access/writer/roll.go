@@ -60,11 +60,12 @@ func (r *replicator) computeFlushTimeout() time.Duration {
 	return max(slowReplicaTimeout<<r.flushTimeoutShift, slownessFactor*expected)
 }
 
-// resetRollBackoff runs when a record becomes durable. latency is the time since its admission.
+// resetRollBackoff runs just before a record becomes durable. latency is the time since its admission.
 func (l *Log) resetRollBackoff(now, latency time.Duration) {
 	waited := now - l.replicator.waitingSince
 	// A shorter wait would extend no timeout.
 	if waited >= failoverTimeout/slownessFactor && (l.replicator.flushTimeoutShift > 0 || now < l.client.slowFlushExpiry) {
+		l.client.isSlowFlushUneven = l.replicator.hasFastReplica(waited) || l.client.isSlowFlushUneven && now < l.client.slowFlushExpiry
 		l.client.slowFlush, l.client.slowFlushExpiry = max(l.client.slowFlush, waited), now+slowFlushRetention
 	}
 	// waited is no measure of a fast flush: it is near 0 for each record of a slow batch but the first.
@@ -121,10 +122,16 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	if member.peer.getSilence(now) >= slownessFactor*timeout {
 		return true
 	}
-	// One fast replica suggests that another shard is faster, unless a roll has already found one as slow.
-	mayRollHelp := r.flushTimeoutShift == 0 && waited >= slownessFactor*r.getSlowFlush()
-	return mayRollHelp && slices.ContainsFunc(r.replicas[:], func(other replica) bool {
-		return other.acknowledged > r.records.durable && other.firstAcknowledgedAt-r.waitingSince <= waited/slownessFactor
+	// One fast replica suggests that another shard is faster. After a roll that found one as slow, that needs a longer wait.
+	isRollDue := r.flushTimeoutShift == 0 || waited >= (slowReplicaTimeout<<r.flushTimeoutShift)/slownessFactor
+	isKnownWait := r.client.isSlowFlushUneven && waited < slownessFactor*r.getSlowFlush()
+	return isRollDue && !isKnownWait && r.hasFastReplica(waited)
+}
+
+// hasFastReplica reports whether one replica acknowledged the oldest waiting record in a small part of waited.
+func (r *replicator) hasFastReplica(waited time.Duration) bool {
+	return slices.ContainsFunc(r.replicas[:], func(member replica) bool {
+		return member.acknowledged > r.records.durable && member.firstAcknowledgedAt-r.waitingSince <= waited/slownessFactor
 	})
 }
 

@@ -48,6 +48,10 @@ func TestHealthListsMissingRecordsOfAnOpenSegment(t *testing.T) {
 			c.Sender = c
 			shard.runFor(2 * maxPullTimeout)
 			c.requireRecords(segment, last)
+			require.Equal(t, "1 open segments, such as one of agent agent1, hold saves that have had no position for over 5s", c.GetHealth().Detail)
+
+			segment.Cut, segment.CutHash = last, computeHash(segment, last)
+			shard.runFor(time.Second)
 			require.Empty(t, c.GetHealth().Detail)
 		})
 	}

@@ -1,6 +1,22 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ErrDiverged is the error after which the owner must start the node on an empty storage.
+var ErrDiverged = errors.New("the leader's log has replaced a committed entry that holds no command")
+
+// CheckDiverged fails if the node can never catch up, and a current voter has every command that it has applied.
+// The entries after those are the ones that Raft would overwrite if the node had not learned of its last commit.
+func (n *Node) CheckDiverged() error {
+	if n.isDiverged() && n.gate.sharedPoint != nil && *n.gate.sharedPoint == n.config.GetCommitPoint() {
+		return ErrDiverged
+	}
+	return nil
+}
 
 // checkDivergence records a MsgApp that contradicts the last applied entry. Raft never replaces a committed entry,
 // so it rejects that message and each repetition. The leader of an earlier term may lack the entry without a loss.

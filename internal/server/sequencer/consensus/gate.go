@@ -58,7 +58,9 @@ type gateInputs struct {
 // gate is the start gate. isCurrent implies hasPassed, and only observeIncarnations clears them.
 type gate struct {
 	gateInputs
-	host gateHost
+	// sharedPoint, unless nil, is a commit point of this node that a current voter's state includes.
+	sharedPoint *protocol.CommitPoint
+	host        gateHost
 
 	// processID is the nonce of this process's first round.
 	processID    uint64
@@ -158,6 +160,9 @@ func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateRespon
 		g.committedSource = peer
 	}
 	g.responses[peer], g.needsEvaluation = response, true
+	if response.IsCurrent && response.IncludesQueryPoint {
+		g.sharedPoint = new(response.Query.Applied)
+	}
 	g.isOverridden = g.isOverridden || response.IsOverridden
 	if g.learnMemberships(response) {
 		if g.query.FenceTerm != 0 {
@@ -315,6 +320,7 @@ func (g *gate) passGate(floor protocol.EntryID) {
 	if g.hasPassed {
 		passed.floorBackoff = min(g.floorBackoff+1, maxFloorBackoff)
 	}
+	passed.sharedPoint = g.sharedPoint
 	*g = passed
 	g.config.Logger.Info("passed the start gate", "term", g.log.state.Term, "floor", floor.Index, "last", g.log.flushedLast.Index)
 	g.checkFloor()

@@ -48,6 +48,8 @@ func (g *gate) buildResponse(query protocol.QueryGate) *protocol.GateResponse {
 		Origin:           g.getOrigin(),
 		Point:            g.config.GetCommitPoint(),
 		Incarnations:     g.incarnations,
+
+		IncludesQueryPoint: g.config.IncludesCommitPoint != nil && g.config.IncludesCommitPoint(query.Applied),
 	}
 }
 

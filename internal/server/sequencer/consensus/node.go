@@ -44,6 +44,8 @@ type Config struct {
 	ListBootstrapIDs func() []string
 	// GetCommitPoint returns protocol.QueryGate.Applied. It is optional.
 	GetCommitPoint func() protocol.CommitPoint
+	// IncludesCommitPoint returns protocol.GateResponse.IncludesQueryPoint. It is optional.
+	IncludesCommitPoint func(protocol.CommitPoint) bool
 	// GetOrigin returns protocol.GateResponse.Origin. It is optional.
 	GetOrigin func() protocol.DirectoryOrigin
 	// GetNodeName names a node in Status.Waiting. It is optional.

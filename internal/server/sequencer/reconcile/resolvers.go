@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/liveness"
 )
 
 // resolverReconciler decides which nodes resolve.
@@ -15,6 +15,8 @@ type resolverReconciler struct {
 	*controller.Term
 	proposer   *ViewProposer
 	readProofs *readProofs
+	// isolatedSince has the resolvers for which isIsolated held at the last check. It may be nil.
+	isolatedSince map[cluster.NodeID]time.Duration
 }
 
 // promoteResolvers lists the added resolvers that have proved their history. The first ones
@@ -36,37 +38,6 @@ func (r *resolverReconciler) promoteResolvers() {
 		view.Nodes[findNodeIndex(view, id)].Spare = false
 	}
 	r.proposer.proposeStep(view)
-}
-
-// reconcileSubstitutes makes a running indexer resolve when all resolvers are lost. Otherwise no indexer
-// could catch up, and so none could prove that it replaces them. It ends that on proofs of the regular resolvers.
-func (r *resolverReconciler) reconcileSubstitutes() {
-	current := r.State.View
-	var substitutes []cluster.NodeID
-	if added := r.chooseSubstitute(); added != 0 {
-		substitutes = append(slices.Clone(current.SubstituteResolvers), added)
-	} else if len(current.SubstituteResolvers) == 0 || !r.readProofs.haveRegularResolversProved(current) {
-		return
-	}
-	view := r.State.CloneNextView()
-	view.SubstituteResolvers = substitutes
-	r.proposer.proposeStep(view)
-}
-
-// chooseSubstitute returns the newest running indexer if all resolvers have been down for LongDownTimeout, and otherwise 0.
-func (r *resolverReconciler) chooseSubstitute() cluster.NodeID {
-	mayResolve := func(id cluster.NodeID) bool {
-		return !r.Peers.IsDown(id) || r.Now-r.Peers.GetPeer(id).LastSeen < liveness.LongDownTimeout
-	}
-	if slices.ContainsFunc(r.State.View.ListResolvers(), mayResolve) {
-		return 0
-	}
-	for _, id := range slices.Backward(listRemainingNodes(r.State.View, cluster.Indexer)) {
-		if r.Peers.IsReachable(id) {
-			return id
-		}
-	}
-	return 0
 }
 
 func (p *readProofs) haveRegularResolversProved(view *cluster.View) bool {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 )
 
 // startDivergedVoter returns a voter whose last committed entry, the empty first one of a term, an override has replaced.
@@ -31,19 +31,13 @@ func (h *harness) startDivergedVoter() cluster.NodeID {
 	return diverged
 }
 
-func TestStatusNamesTheRemedyForADivergedVoter(t *testing.T) {
+func TestDivergedVoterThatLostNoCommandRejoinsEmpty(t *testing.T) {
 	h := newHarness(t, 1)
+	h.expectedError = consensus.ErrDiverged
 	diverged := h.startDivergedVoter()
-	require.Contains(t, h.listProblems(), `is not in the leader's log, so it cannot catch up; see "A diverged voter" in docs/status.md`)
+	require.Nil(t, h.machines[diverged], "it has stopped with the expected error")
 
 	delete(h.storages, diverged)
 	h.startNode(diverged)
 	h.waitUntil("the status has no problem", func() bool { return h.listProblems() == "" })
-}
-
-func TestKnownIssueVoterWithAReplacedEmptyEntryDoesNotCatchUp(t *testing.T) {
-	h := newHarness(t, 1)
-	health := h.machines[h.startDivergedVoter()].GetHealth()
-	require.NotContains(t, health.Detail, "start gate")
-	knownissue.ExpectFailure(t, health.Ready, "the voter catches up, because it has applied no lost command", health.Detail)
 }

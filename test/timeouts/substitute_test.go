@@ -6,11 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-func TestKnownIssuePartitionedResolversGetNoSubstitute(t *testing.T) {
+func TestIndexerSubstitutesForPartitionedResolvers(t *testing.T) {
 	t.Parallel()
 	for name, role := range map[string]cluster.Role{"indexers": cluster.Indexer, "log_servers": cluster.LogServer} {
 		t.Run(name, func(t *testing.T) {
@@ -20,11 +19,11 @@ func TestKnownIssuePartitionedResolversGetNoSubstitute(t *testing.T) {
 			c.Run("put", "first", "--force")
 			network.Partition(c.ListNodes(cluster.Resolver), c.ListNodes(role))
 			c.Run("put", "second", "--force", "--wait", "durable")
-			// The timeout is twice the 10 s after which an indexer substitutes for stopped resolvers.
-			result := c.Invoke(testcluster.Invocation{Arguments: []string{"ls", "--at", "2", "--timeout", "20s"}})
-			knownissue.ExpectFailure(t, result.ExitCode == 0, "an indexer substitutes for the resolvers, and serves position 2", result)
+			require.Contains(t, c.Run("ls", "--at", "2", "--timeout", testcluster.Timeout.String()), "second")
+			c.Run("put", "third", "--force")
 			network.Heal()
-			require.Contains(t, c.Run("ls", "--at", "2"), "second")
+			c.WaitUntilHealthy()
+			require.Contains(t, c.Run("ls", "--at", "3"), "third")
 		})
 	}
 }
