@@ -185,6 +185,17 @@ func (r *Reader) ResolvePosition(ctx context.Context, at string) (uint64, error)
 	return head.Position, err
 }
 
+// ResolvePublishedPosition is ResolveState without the hashes. It needs no request for a position that this client has seen.
+func (r *Reader) ResolvePublishedPosition(ctx context.Context, at string) (uint64, error) {
+	selected, err := r.parseAt(ctx, at)
+	isRetained := selected.Position >= r.dialer.Views.Get().Retention.Oldest
+	if err != nil || selected.Mode == protocol.AtPosition && selected.Position <= r.dialer.GetSeenPosition() && isRetained {
+		return selected.Position, err
+	}
+	head, err := r.indexers.GetState(ctx, selected)
+	return head.Position, err
+}
+
 // ResolveState waits for the position that at names, and returns its hashes.
 func (r *Reader) ResolveState(ctx context.Context, at string) (change.Head, error) {
 	selected, err := r.parseAt(ctx, at)

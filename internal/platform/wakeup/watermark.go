@@ -13,6 +13,8 @@ import (
 // wakes only the waiters whose target it reaches.
 type Watermark struct {
 	value atomic.Uint64
+	// waitCount counts the calls of Wait that may have missed the last value.
+	waitCount atomic.Int32
 
 	mutex   sync.Mutex
 	waiters waiterHeap
@@ -52,24 +54,27 @@ func (w *Watermark) Get() uint64 { return w.value.Load() }
 
 // Advance raises the value to at least value.
 func (w *Watermark) Advance(value uint64) {
-	if value <= w.Get() {
-		return
+	for current := w.Get(); current < value; current = w.Get() {
+		if w.value.CompareAndSwap(current, value) {
+			w.wakeWaiters()
+			return
+		}
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.storeValue(max(value, w.Get()))
 }
 
 // Set is Advance, except that it may also lower the value.
 func (w *Watermark) Set(value uint64) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.storeValue(value)
+	w.value.Store(value)
+	w.wakeWaiters()
 }
 
-func (w *Watermark) storeValue(value uint64) {
-	w.value.Store(value)
-	for len(w.waiters) > 0 && w.waiters[0].target <= value {
+func (w *Watermark) wakeWaiters() {
+	if w.waitCount.Load() == 0 {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.waiters) > 0 && w.waiters[0].target <= w.Get() {
 		close(heap.Pop(&w.waiters).(*waiter).reached)
 	}
 }
@@ -80,6 +85,8 @@ func (w *Watermark) Wait(ctx context.Context, target uint64) error {
 		return nil
 	}
 	self := &waiter{target: target, reached: make(chan struct{})}
+	w.waitCount.Add(1)
+	defer w.waitCount.Add(-1)
 	w.mutex.Lock()
 	if w.Get() >= target {
 		w.mutex.Unlock()

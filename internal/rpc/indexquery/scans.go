@@ -30,6 +30,12 @@ func ComputeScanBytes(view *cluster.View) int {
 	return min(len(view.ListGroups())*protocol.MaxScanPageBytes, maxScanBytes)
 }
 
+// A page of a directory's children has 1/listingDivisor of the bytes of another scan's.
+const listingDivisor = 8
+
+// ComputeListingBytes is ComputeScanBytes for ListDirectory.
+func ComputeListingBytes(view *cluster.View) int { return ComputeScanBytes(view) / listingDivisor }
+
 // computePageBytes returns r's share of maxScanBytes.
 func (r route) computePageBytes() uint32 {
 	return uint32(r.slots.Len() * (maxScanBytes / cluster.SlotCount))
@@ -197,7 +203,9 @@ func (c *Client) listDeepDirectory(ctx context.Context, position uint64, directo
 func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq2[protocol.StoredFile, error] {
 	fetchPage := func(ctx context.Context, destination route, after string, pageBytes uint32) ([]protocol.StoredFile, string, error) {
 		request := whole
-		request.Slots, request.After, request.MaxPageBytes = destination.slots, after, pageBytes
+		if request.Slots, request.After, request.MaxPageBytes = destination.slots, after, pageBytes; request.OnlyChildren {
+			request.MaxPageBytes = min(pageBytes, protocol.MaxScanPageBytes) / listingDivisor
+		}
 		page, err := callOwner(ctx, c, destination, protocol.ReadTreeCall, &request)
 		if err != nil {
 			return nil, "", err

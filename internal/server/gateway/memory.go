@@ -40,6 +40,8 @@ type memory struct {
 	rebases, merges tieredBudget
 	// scans is for the pages of streams that merge every group, and pages for those of other streams.
 	scans, pages *budget
+	// listings is for the pages of one directory's children, so that they never wait for archives and diffs.
+	listings *budget
 	// searches is for the pages of searches, which may take long.
 	searches *budget
 	// pageShares has a part of pages for each set of slots, so that the streams of a group that is down leave room for others.
@@ -55,8 +57,8 @@ func newMemory(directory string, diskBytes int64) *memory {
 		loads:    tieredBudget{newBudget(32 << 20), newBudget(256 << 20)},
 		rebases:  tieredBudget{newBudget(32 << 20), newBudget(128 << 20)},
 		merges:   tieredBudget{newBudget(32 << 20), newBudget(512 << 20)},
-		searches: newBudget(192 << 20),
-		scans:    newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
+		searches: newBudget(192 << 20), listings: newBudget(128 << 20),
+		scans: newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
 		// A large buffer gets three quarters of MemoryBytes.
 		overflowSpool: spool.NewStore(spool.Options{Directory: directory, MemoryBytes: maxSaveBodyBytes * 4 / 3, Timeout: memoryTimeout}),
 	}

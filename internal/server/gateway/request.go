@@ -91,11 +91,11 @@ func parseParameter[T any](query url.Values, name, expected string, parse func(s
 
 // resolveAt waits for the position that at names, and puts it in the response's headers.
 func (c *call) resolveAt(at string) (uint64, error) {
-	state, err := c.reader.ResolveState(c.queryContext, at)
+	position, err := c.reader.ResolvePublishedPosition(c.queryContext, at)
 	if err == nil {
-		c.setPositionHeader(state.Position)
+		c.setPositionHeader(position)
 	}
-	return state.Position, err
+	return position, err
 }
 
 func (c *call) setPositionHeader(position uint64) {

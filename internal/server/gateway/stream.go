@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/indexquery"
 	"github.com/civet-labs/cutlog/internal/server/spool"
 )
@@ -65,6 +66,14 @@ func (c *call) getPageMemory(slot cluster.Slot) streamMemory {
 func (c *call) getScanMemory() streamMemory {
 	const batchBytes = 1 << 20
 	return streamMemory{c.scans, batchBytes + pageMemoryFactor*int64(indexquery.ComputeScanBytes(c.views.Get()))}
+}
+
+// getListingMemory returns the reservation for the children of directory. Those of a deep one come from a scan of its subtree.
+func (c *call) getListingMemory(directory string) streamMemory {
+	if !protocol.HasSubdirectoryRows(directory) {
+		return c.getScanMemory()
+	}
+	return streamMemory{c.listings, pageMemoryFactor * int64(indexquery.ComputeListingBytes(c.views.Get()))}
 }
 
 // streamElements writes each element of listRemaining, which yields those that have not been written yet.

@@ -29,7 +29,7 @@ func (c *call) serveTree() error {
 	}
 	ctx, prefix := c.request.Context(), c.query.Get("prefix")
 	if depth == "1" {
-		return streamScan(c, c.getScanMemory(),
+		return streamScan(c, c.getListingMemory(prefix),
 			func(source *reader.Reader) iter.Seq2[change.DirectoryEntry, error] {
 				return source.ListDirectory(ctx, position, prefix)
 			},
@@ -59,7 +59,7 @@ func (c *call) serveDiff() error {
 	if c.query.Get("from") == "" {
 		return apierror.New(apierror.InvalidArgument, "query parameter from is required; 0 is the empty tree")
 	}
-	from, err := c.reader.ResolveState(c.queryContext, c.query.Get("from"))
+	from, err := c.reader.ResolvePublishedPosition(c.queryContext, c.query.Get("from"))
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (c *call) serveDiff() error {
 		return err
 	}
 	return streamScan(c, c.getScanMemory(), func(source *reader.Reader) iter.Seq2[change.Difference, error] {
-		return source.ListDifferences(c.request.Context(), from.Position, to, c.query.Get("prefix"))
+		return source.ListDifferences(c.request.Context(), from, to, c.query.Get("prefix"))
 	}, func(difference change.Difference) (string, any) {
 		return difference.Path, change.NewJSONDifference(difference)
 	})
