@@ -1,10 +1,12 @@
 package slotstore
 
 import (
+	"context"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 
+	"github.com/civet-labs/cutlog/internal/platform/bufferpool"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -53,16 +55,16 @@ func (q *query) releaseBufferPool(cursorCount int) {
 	q.buffers.Release()
 }
 
-// arena copies short byte strings into shared allocations.
+// arena copies byte strings into buffers of the scope of a context. Short ones share a buffer.
 type arena []byte
 
-func (a *arena) clone(data []byte) []byte {
+func (a *arena) clone(ctx context.Context, data []byte) []byte {
 	const maxChunkBytes = 32 << 10
 	if len(data) > maxChunkBytes/16 {
-		return codec.AppendInChunks(nil, data)
+		return slices.Clip(codec.AppendInChunks(bufferpool.GetScope(ctx).Acquire(len(data)), data))
 	}
 	if cap(*a)-len(*a) < len(data) {
-		*a = make([]byte, 0, min(2*(cap(*a)+len(data)), maxChunkBytes))
+		*a = bufferpool.GetScope(ctx).Acquire(min(2*(cap(*a)+len(data)), maxChunkBytes))
 	}
 	*a = append(*a, data...)
 	return slices.Clip((*a)[len(*a)-len(data):])
