@@ -31,7 +31,7 @@ func TestPanicOfTheWriterMachineInARouteEndsTheProcess(t *testing.T) {
 	environment := &node.Environment{Dialer: dialer, ClientDialer: dialer, Metrics: prometheus.NewRegistry()}
 	s := newSaveService(environment, &service{reader: reader.New(dialer)})
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
-		s.saver.HandleMessages(1, []protocol.Message{(*protocol.Acknowledge)(nil)})
+		s.saver.HandleMessages(1, []protocol.Message{(*protocol.AppendStatus)(nil)})
 	}))
 	defer server.Close()
 	_, err := server.Client().Get(server.URL) //nolint:bodyclose // there is no response
