@@ -14,7 +14,7 @@ The status lists such segments after six announcements of their ends, about 3 s.
 so one agent's backlog delays the others': here one segment got 69% of the fetched runs.
 The leader does not know an open segment's tail, and a log server rarely asks for the cut of a tail that moves. We first expected the resolvers to report the oldest uncut save,
 but they do not know the saves whose reports never arrive. Now a log server samples one durable record of each open segment. If it has not learned of its cut after 5 s, it asks three sequencers in turn, and then lists it.
-The first version took any record that a peer had reached for durable, and four seeds with a writer that sends different records never got a clean status; it now compares hashes.
+The first version took any record that a peer had reached for durable, and four seeds with a writer that sends different records never got a clean status; it now compares hashes, in every round, because seed 707 lost the agreeing peer's disk.
 That costs a healthy cluster at most one more queried ID for each busy segment and replica in 5 s. The order of the fetches is unchanged.
 
 A backlog of copying is a different case, and could not be reproduced: a replica that lacks records of an open, uncut segment is degraded within a second, from its peers' tails.

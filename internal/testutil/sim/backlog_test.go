@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 var backlogMutations = []mutation{
@@ -40,19 +42,25 @@ func TestNewLeaderListsABacklog(t *testing.T) {
 func TestStatusListsABacklogOfAnOpenSegment(t *testing.T) {
 	for _, saveInterval := range []time.Duration{50 * time.Millisecond, 10 * time.Second} {
 		runSegmentFault(t, func(s *simulation, agent scriptedAgent) {
+			isListed := func() bool {
+				err := s.checkProblems()
+				return err != nil && strings.Contains(err.Error(), "hold saves that have had no position")
+			}
 			saveFor := func(duration time.Duration, expectsProblem bool) {
 				for end := s.now + duration; s.now < end && s.failure == nil; s.runUntil(s.now + saveInterval) {
-					if err := s.checkProblems(); err != nil && !expectsProblem {
-						s.fail("the status lists a problem while saves get positions: %v", err)
+					if isListed() && !expectsProblem {
+						s.fail("the status lists a backlog while saves get positions")
 					}
 					agent.submitSave()
 				}
 			}
-			saveFor(10*time.Second, false)
+			// A query to a sequencer that is down must not make a cut overdue.
+			followers := filterProcesses(s.listNodes(cluster.Sequencer), func(p *process) bool { return p != s.findLeader() })
+			defer crashProcesses(followers[0])()
+			saveFor(25*time.Second, false)
 			defer s.blockReports(agent.listReplicas()...)()
-			saveFor(20*time.Second, true)
-			if err := s.checkProblems(); err == nil || !strings.Contains(err.Error(), "hold saves that have had no position") {
-				s.fail("the status does not list the open segment: %v", err)
+			if saveFor(10*time.Second, true); !isListed() {
+				s.fail("the status does not list the open segment: %v", s.checkProblems())
 			}
 		})
 	}

@@ -20,13 +20,9 @@ type awaitedCut struct {
 
 // checkAwaitedCut counts s if its cut is overdue, and reports whether that needs a query. The leader lists closed segments itself.
 func (r *Replica) checkAwaitedCut(now time.Duration, s *segment) (isQueryDue bool) {
-	if s.awaited.sequence <= s.Cut || s.awaited.sequence > s.tail || s.Closed {
-		s.awaited = awaitedCut{since: now}
-		for _, peer := range s.peerTails { // a record is durable only if a peer has the same one
-			if own, isKnown := s.findPrefix(peer.tail); peer.known && isKnown && own.Hash == peer.hash {
-				s.awaited.sequence = max(s.awaited.sequence, peer.tail)
-			}
-		}
+	// A peer that loses its disk can undo the agreement.
+	if agreed := s.findAgreedTail(); s.awaited.sequence <= s.Cut || s.awaited.sequence > agreed || s.Closed {
+		s.awaited = awaitedCut{sequence: agreed, since: now}
 	}
 	isQueryDue = now-s.awaited.since >= overdueQueryDelay && r.roundNumber%(overdueQueryRounds*r.stride) == 0
 	if isQueryDue {
@@ -36,4 +32,14 @@ func (r *Replica) checkAwaitedCut(now time.Duration, s *segment) (isQueryDue boo
 		r.roundCounts.overdueCount, r.roundCounts.overdueAgent = r.roundCounts.overdueCount+1, s.Agent
 	}
 	return isQueryDue
+}
+
+// findAgreedTail returns the highest tail of a peer at which s has the same hash, or 0. The records through it are durable.
+func (s *segment) findAgreedTail() (agreed uint64) {
+	for _, peer := range s.peerTails {
+		if own, isKnown := s.findPrefix(peer.tail); peer.known && isKnown && own.Hash == peer.hash {
+			agreed = max(agreed, peer.tail)
+		}
+	}
+	return agreed
 }
