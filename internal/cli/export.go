@@ -14,7 +14,7 @@ func newExportCommand() *cobra.Command {
 		Use: "export REPOSITORY --branch NAME", Short: "Commit the tree to a git branch", Args: cobra.ExactArgs(1),
 		Long: "Commit the tree on top of the imported commit, or of the branch's earlier exports.\n" +
 			"A branch with any other commit is never moved.",
-		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-tag --at 9001",
+		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-change --prefix src/parser --at 9001",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	var options gitexport.Options
@@ -22,11 +22,16 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the last commit's message")
 	command.Flags().BoolVar(&options.PerTag, "per-tag", false, "also commit at each tagged position")
 	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
+	command.Flags().BoolVar(&options.PerChange, "per-change", false, "commit each applied change, with its agent as the author and its message")
+	prefix := command.Flags().String("prefix", "", "export only the changes inside this `directory`, at their full paths")
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
 	command.Flags().StringVar(&options.Parent, "parent", "", "the `commit` that the tree is based on, if the recorded import is unusable")
 	command.Flags().BoolVar(&options.SkipUnfinishedImport, "skip-unfinished-import", false, "leave out the changes of an unfinished import")
-	for _, name := range []string{"root", "per-tag", "every", "skip-unfinished-import"} {
+	for _, name := range []string{"root", "per-tag", "every", "per-change", "skip-unfinished-import"} {
 		command.MarkFlagsMutuallyExclusive("parent", name)
+	}
+	for _, name := range []string{"per-tag", "every", "message"} {
+		command.MarkFlagsMutuallyExclusive("per-change", name)
 	}
 	cobra.CheckErr(command.MarkFlagRequired("branch"))
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -38,6 +43,9 @@ func newExportCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
+		if options.Prefix, err = resolvePath(*prefix); err != nil {
+			return err
+		}
 		options.Repository, options.Position, options.ConnectionFlags = arguments[0], positions[0], flags.formatConnectionFlags()
 		dialer, err := flags.openTimedDialer()
 		if err != nil {

@@ -7,18 +7,23 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
-// The optional last part is reserved for an export that leaves out some changes, such as those outside a prefix.
-var exportTagPattern = lazyregexp.New(`^git-([0-9a-f]{40}|[0-9a-f]{64})-exported-([1-9]\d{0,18})(?:-[0-9a-z-]+)?$`)
+var exportTagPattern = lazyregexp.New(`^git-([0-9a-f]{40}|[0-9a-f]{64})-exported-([1-9]\d{0,18})(-[0-9a-z-]+)?$`)
 
 // ExportRecord says that Commit was made from the tree at Position. Its tag is at position 0, so it keeps no tree readable.
 type ExportRecord struct {
 	Commit   string
 	Position uint64
+	// HasPrefix means that Commit has only the changes below one directory.
+	HasPrefix bool
 }
 
-// FormatTagName returns git-COMMIT-exported-POSITION.
+// FormatTagName returns git-COMMIT-exported-POSITION[-prefix].
 func (r ExportRecord) FormatTagName() string {
-	return fmt.Sprintf("git-%s-exported-%d", r.Commit, r.Position)
+	name := fmt.Sprintf("git-%s-exported-%d", r.Commit, r.Position)
+	if r.HasPrefix {
+		name += "-prefix"
+	}
+	return name
 }
 
 // ParseExportRecords returns the export records among tags.
@@ -26,7 +31,7 @@ func ParseExportRecords(tags []Tag) (records []ExportRecord) {
 	for _, tag := range tags {
 		if match := exportTagPattern().FindStringSubmatch(tag.Name); match != nil {
 			position, _ := strconv.ParseUint(match[2], 10, 64) // 19 digits fit
-			records = append(records, ExportRecord{match[1], position})
+			records = append(records, ExportRecord{match[1], position, match[3] != ""})
 		}
 	}
 	return records

@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	mergeSeedCount = flag.Uint64("merge-seeds", 4, "the number of seeds of TestImportMergesAsUpstreamAndAgentsWrote")
+	mergeSeedCount = flag.Uint64("merge-seeds", 5, "the number of seeds of TestImportMergesAsUpstreamAndAgentsWrote")
 	firstMergeSeed = flag.Uint64("first-merge-seed", 0, "the first of those seeds")
 )
 
@@ -47,7 +47,9 @@ type mergeModel struct {
 	// onlyMerges means that exports reach upstream with their commits, so git alone can compute what an import must give.
 	onlyMerges bool
 	// collects means that the history is collected at times.
-	collects  bool
+	collects bool
+	// reviews means that exports have --per-change or --prefix.
+	reviews   bool
 	nameCount int
 	lastPath  string
 	lastLine  int
@@ -99,7 +101,8 @@ func TestImportMergesAsUpstreamAndAgentsWrote(t *testing.T) {
 
 func startMergeModel(t *testing.T, seed uint64) *mergeModel {
 	m := &mergeModel{
-		random: rand.New(rand.NewPCG(seed, 11)), onlyMerges: seed%4 == 3, stored: tree{}, upstreamChanges: map[lineChange]bool{},
+		random: rand.New(rand.NewPCG(seed, 11)), onlyMerges: seed%4 == 3, reviews: seed%8 >= 4,
+		stored: tree{}, upstreamChanges: map[lineChange]bool{},
 		isLastChangedByAgent: map[string]bool{}, agentChangeCounts: map[string]int{}, isAgentsLine: map[string]bool{},
 		isDuplicated: map[string]bool{}, isTaken: map[lineChange]bool{}, repeatedChanges: map[lineChange]bool{},
 	}
@@ -288,7 +291,19 @@ func (m *mergeModel) runExport() {
 	if len(m.branches) > 0 && m.random.IntN(2) == 0 {
 		branch = m.branches[len(m.branches)-1]
 	}
-	output, exitCode := m.tryCommand("cutlog export . --branch " + branch + []string{"", "", " --every 1"}[m.random.IntN(3)])
+	flags := []string{"", "", " --every 1"}[m.random.IntN(3)]
+	if m.reviews {
+		flags = []string{"", " --per-change", " --per-change"}[m.random.IntN(3)]
+		if prefix := fmt.Sprint("d", m.random.IntN(5)); prefix < "d3" {
+			branch, flags = strings.Split(branch, "-")[0]+"-"+prefix, flags+" --prefix "+prefix
+		} else {
+			branch = strings.Split(branch, "-")[0]
+		}
+	}
+	output, exitCode := m.tryCommand("cutlog export . --branch " + branch + flags)
+	if m.reviews && (strings.Contains(output, "there is no directory") || strings.Contains(output, "not recorded as complete")) {
+		return
+	}
 	if m.collects && strings.Contains(output, "whose history was collected; run that import again") {
 		m.runImport()
 		return

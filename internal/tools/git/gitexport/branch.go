@@ -81,13 +81,16 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 		if branch.trusted, err = r.verifyImport(ctx, base); err != nil {
 			return nil, err
 		}
+		if branch.trusted.head, err = r.getHead(ctx, base.Position); err != nil {
+			return nil, err
+		}
 		branch.parent = branch.trusted
 	} else if base.Commit == "" {
 		if branch.modes, err = r.loadTipModes(ctx, tip); err != nil {
 			return nil, err
 		}
 	}
-	if base.Commit != "" && branch.needsCommit {
+	if base.Commit != "" && branch.needsCommit && r.options.Prefix == "" {
 		branch.trusted = r.findExactImport(ctx, base)
 	}
 	switch {
@@ -212,7 +215,7 @@ func (r *exportRun) listUnmergedFiles(ctx context.Context, tip checkpoint, branc
 		return record.Commit == branchBase && record.Position <= tip.head.Position
 	})
 	if start.State == protocol.ImportMixed && mergeBase == branchBase {
-		for difference, err := range r.store.NewSnapshot(start.Position).ListDifferences(ctx, tip.head.Position, "") {
+		for difference, err := range r.store.NewSnapshot(start.Position).ListDifferences(ctx, tip.head.Position, r.options.Prefix) {
 			if err != nil {
 				return nil, err
 			}
@@ -248,6 +251,9 @@ func (r *exportRun) walkBranch(ctx context.Context, tip string) (base protocol.I
 		if commit = exported.FirstParent; newest == nil {
 			newest = exported
 		}
+		if newest.Prefix != r.options.Prefix {
+			return base, nil, r.newBranchError("was exported with --prefix %q", newest.Prefix)
+		}
 		if newest.Position > r.options.Position {
 			return base, nil, r.newBranchError("is at position %d, after position %d", newest.Position, r.options.Position)
 		}
@@ -264,7 +270,7 @@ func (r *exportRun) newBranchError(format string, arguments ...any) error {
 func (r *exportRun) verifyPosition(ctx context.Context, tip string, exported *lineage.ExportedCommit) (*lineage.ExportedTree, error) {
 	r.tipSkipsImport = len(exported.SkippedImports) > 0
 	if !r.hasTree(exported.Position) {
-		if !slices.Contains(protocol.ParseExportRecords(r.tags), protocol.ExportRecord{Commit: tip, Position: exported.Position}) {
+		if !slices.ContainsFunc(protocol.ParseExportRecords(r.tags), func(record protocol.ExportRecord) bool { return record.Commit == tip }) {
 			return nil, r.newBranchError("is at position %d, which was collected, and the store has no record of that export", exported.Position)
 		}
 		return &lineage.ExportedTree{Head: client.Head{Position: exported.Position}, IsExpired: true}, nil

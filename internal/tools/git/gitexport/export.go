@@ -24,6 +24,10 @@ type Options struct {
 	// tagged position, and at each multiple of PositionsPerCommit.
 	PerTag             bool
 	PositionsPerCommit uint64
+	// PerChange makes each applied change a commit, with its agent as the author.
+	PerChange bool
+	// Prefix, unless empty, limits the export to the files below that directory.
+	Prefix string
 	// Message replaces the generated subject of the last commit.
 	Message string
 	// AsRoot starts a new branch without the imported commit as its parent.
@@ -61,6 +65,8 @@ type plannedCommit struct {
 	secondParent string
 	// modeChanges is the result of advanceModes.
 	modeChanges []client.Entry
+	// firstChange, unless 0, replaces this commit by one for each change from that position through head.
+	firstChange uint64
 }
 
 type exportRun struct {
@@ -83,6 +89,10 @@ type exportRun struct {
 	warnings    []string
 	// emptyTree is the id of the empty tree in the repository's hash algorithm.
 	emptyTree string
+	// prefixHead is the last result of getHead for options.Prefix.
+	prefixHead client.Head
+	// commitCount counts the commits of the last runFastImport.
+	commitCount int
 	// modesByImport caches the results of loadImportedModes.
 	modesByImport map[protocol.ImportRecord]importedModes
 }
@@ -127,6 +137,9 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 	if err != nil {
 		return nil, err
 	}
+	if err := run.checkPrefix(ctx, branch); err != nil {
+		return nil, err
+	}
 	run.trusted = branch.trusted
 	plan, err := run.planCommits(ctx, branch)
 	if err != nil {
@@ -149,15 +162,19 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 		return nil, err
 	}
 	// The record precedes the branch, so that an import knows every export that can reach upstream.
-	if options.Position > 0 {
-		if err := lineage.RecordExport(ctx, sequencers, opened, tip.commit, run.tree.Head); err != nil {
+	if options.Position > 0 && (options.Prefix == "" || run.commitCount > 0) {
+		if err := lineage.RecordExport(ctx, sequencers, opened, tip.commit, run.newTrailers(run.tree.Head)); err != nil {
 			return nil, fmt.Errorf("the branch was not moved, because the export was not recorded: %w", err)
 		}
 	}
 	if err := run.moveBranch(ctx, branch.tip, tip.commit); err != nil {
 		return nil, err
 	}
-	return &Result{options.Branch, options.Position, tip.commit, len(plan), run.warnings}, nil
+	return &Result{options.Branch, options.Position, tip.commit, run.commitCount, run.warnings}, nil
+}
+
+func (r *exportRun) newTrailers(head client.Head) lineage.Trailers {
+	return lineage.Trailers{Prefix: r.options.Prefix, Position: head.Position, HistoryHash: head.HistoryHash.String()}
 }
 
 // hasTree reports whether the store has not collected the tree at position.
@@ -190,13 +207,17 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 			positions = append(positions, multiple*step)
 		}
 	}
+	if r.options.PerChange {
+		positions = append(positions, r.listChangeRangeBounds(branch)...)
+	}
 	positions = slices.DeleteFunc(positions, func(position uint64) bool {
 		return position < r.options.Position && r.lineage.IsPartial(position)
 	})
 	slices.Sort(positions)
 	previous, unchangedPosition := branch.parent.head, uint64(0)
-	for _, position := range slices.Compact(positions) {
-		head, err := r.store.NewSnapshot(position).GetHead(ctx)
+	positions = slices.Compact(positions)
+	for index, position := range positions {
+		head, err := r.getHead(ctx, position)
 		if err != nil {
 			return nil, err
 		}
@@ -207,9 +228,14 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 		if err != nil {
 			return nil, err
 		}
+		if index > 0 && r.options.PerChange && r.isChangeRange(positions[index-1], position) {
+			plan, previous = append(plan, plannedCommit{head: head, firstChange: positions[index-1] + 1}), head
+			continue
+		}
 		// A root commit, or one that discards its parent's tree, is needed even for an empty tree.
 		isUnchanged := head.TreeDigest == previous.TreeDigest && len(modeChanges) == 0
-		if isUnchanged && (len(plan) > 0 || !branch.needsCommit || position < r.options.Position) {
+		isNeeded := len(plan) == 0 && branch.needsCommit && (position == r.options.Position || r.options.PerChange)
+		if isUnchanged && !isNeeded {
 			if isRepair, err := r.replacesUndecodableVersion(ctx, max(previous.Position, unchangedPosition), position); err != nil {
 				return nil, err
 			} else if !isRepair {

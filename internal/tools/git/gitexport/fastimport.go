@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
@@ -45,9 +46,18 @@ func (r *exportRun) runFastImport(ctx context.Context, parent checkpoint, plan [
 	}
 	defer importer.Close()
 	stream := bufio.NewWriterSize(importer.Stdin, gitrepo.PipeBufferBytes)
+	r.commitCount = 0
 	for _, planned := range plan {
-		if err := r.writeCommit(ctx, stream, parent, planned); err != nil {
+		previousCount := r.commitCount
+		if planned.firstChange != 0 {
+			err = r.writeChangeCommits(ctx, stream, parent, planned)
+		} else {
+			err = r.writeCommit(ctx, stream, parent, planned)
+		}
+		if err != nil {
 			return nil, err
+		} else if r.commitCount == previousCount {
+			continue
 		}
 		fmt.Fprint(stream, "\nget-mark :1\n")
 		_ = stream.Flush() // if git has died, the read fails too
@@ -67,13 +77,13 @@ func (r *exportRun) runFastImport(ctx context.Context, parent checkpoint, plan [
 
 // writeCommit depends only on the history, so that an export is deterministic.
 func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, parent checkpoint, planned plannedCommit) error {
-	var unixSeconds int64
+	var commitTime time.Time
 	if planned.head.Position > 0 {
 		last, err := r.store.GetChange(ctx, max(planned.head.Position, r.retention.Oldest)) // a tagged tree outlasts its change
 		if err != nil {
 			return err
 		}
-		unixSeconds = min(max(last.GetTime().Unix(), 0), math.MaxUint32) // git refuses a time from a writer's wrong clock
+		commitTime = last.GetTime()
 	}
 	message := planned.subject + "\n\n"
 	if planned.head.Position == r.options.Position && len(r.tree.Restored) > 0 {
@@ -81,12 +91,7 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 			message += lineage.SkippedImportTrailer + attempt.FormatTagName() + "\n"
 		}
 	}
-	message += fmt.Sprintf(lineage.TrailersFormat, planned.head.Position, planned.head.HistoryHash)
-	fmt.Fprintf(stream, "commit %s\nmark :1\ncommitter %s %d +0000\ndata %d\n%s\n",
-		scratchRef, lineage.Identity, unixSeconds, len(message), message)
-	if parent.commit != "" {
-		fmt.Fprintf(stream, "from %s\n", parent.commit)
-	}
+	r.startCommit(stream, lineage.Identity, commitTime, message+r.newTrailers(planned.head).Format(), parent.commit)
 	if planned.secondParent != "" {
 		fmt.Fprintf(stream, "merge %s\n", planned.secondParent)
 	}
@@ -99,7 +104,7 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 	// fast-import crashes at a deleteall that follows the replacement of the root, so the stream has only one of them.
 	if source.Position() == 0 || followsSkip || r.lineage.IsPartial(source.Position()) || r.lineage.IsPartial(planned.head.Position) {
 		source, discardsParent = r.store.NewSnapshot(0), parent.commit != ""
-		fmt.Fprint(stream, "deleteall\n")
+		r.writeDeleteAll(stream)
 	} else if discardsParent {
 		treeID, err := r.DescribeObject(ctx, r.trusted.commit+"^{tree}", "%(objectname)")
 		if err != nil {
@@ -130,11 +135,22 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 	return err
 }
 
+// startCommit continues scratchRef if parentCommit is empty.
+func (r *exportRun) startCommit(stream *bufio.Writer, author string, commitTime time.Time, message, parentCommit string) {
+	unixSeconds := min(max(commitTime.Unix(), 0), math.MaxUint32) // git refuses a time from a writer's wrong clock
+	fmt.Fprintf(stream, "commit %s\nmark :1\nauthor %s %d +0000\ncommitter %s %[3]d +0000\ndata %[5]d\n%s\n",
+		scratchRef, author, unixSeconds, lineage.Identity, len(message), message)
+	if parentCommit != "" {
+		fmt.Fprintf(stream, "from %s\n", parentCommit)
+	}
+	r.commitCount++
+}
+
 // listExportedDifferences is ListDifferences without the changes of unfinished imports. If there are any, source is the empty tree.
 func (r *exportRun) listExportedDifferences(
 	ctx context.Context, source client.Snapshot, position uint64,
 ) iter.Seq2[client.Difference, error] {
-	differences := source.ListDifferences(ctx, position, "")
+	differences := source.ListDifferences(ctx, position, r.options.Prefix)
 	if position < r.options.Position || len(r.tree.Restored) == 0 {
 		return differences
 	}
@@ -193,23 +209,27 @@ func (r *exportRun) writeFiles(
 			omitEntry(file.Entry, nil)
 			continue
 		}
-		mode, path := gitformat.FormatMode(file.Mode), gitformat.QuotePath(file.Path)
-		if file.Mode == client.ModeSubmodule {
-			fmt.Fprintf(stream, "M %s %s %s\n", mode, file.Content, path)
-			continue
-		}
-		if len(file.Content) > maxHostedFileBytes {
-			r.addWarning("%s has %d bytes, and git hosts commonly refuse a push with a file of more than 100 MB", path, len(file.Content))
-		}
-		fmt.Fprintf(stream, "M %s inline %s\ndata %d\n", mode, path, len(file.Content))
-		if _, err := stream.Write(file.Content); err != nil {
+		if err := r.writeFile(stream, file); err != nil {
 			break // writeCommits reports git's own error
 		}
-		fmt.Fprintln(stream)
 		if mode := imported.findMode(file.Entry); mode != "" {
 			blobID := gitformat.ObjectFormat(len(r.emptyTree)).ComputeObjectID("blob", file.Content)
 			overrides = append(overrides, modeOverride{file.Path, mode, blobID})
 		}
 	}
 	return omitted, cmp.Or(listErr, r.writeModeOverrides(ctx, stream, overrides))
+}
+
+func (r *exportRun) writeFile(stream *bufio.Writer, file client.File) error {
+	mode, path := gitformat.FormatMode(file.Mode), gitformat.QuotePath(file.Path)
+	if file.Mode == client.ModeSubmodule {
+		_, err := fmt.Fprintf(stream, "M %s %s %s\n", mode, file.Content, path)
+		return err
+	}
+	if len(file.Content) > maxHostedFileBytes {
+		r.addWarning("%s has %d bytes, and git hosts commonly refuse a push with a file of more than 100 MB", path, len(file.Content))
+	}
+	fmt.Fprintf(stream, "M %s inline %s\ndata %d\n", mode, path, len(file.Content))
+	_, _ = stream.Write(file.Content) // the next write returns the error too
+	return stream.WriteByte('\n')
 }

@@ -99,7 +99,7 @@ func (r *exportRun) advanceModes(ctx context.Context, modes map[string]string, p
 			entry = restored
 		}
 		mode := imported.findMode(entry)
-		if entry.Version != 0 && mode != modes[entry.Path] {
+		if entry.Version != 0 && mode != modes[entry.Path] && !r.isExcluded(entry.Path) {
 			changed = append(changed, entry)
 		}
 		modes[entry.Path] = mode

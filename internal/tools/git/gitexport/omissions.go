@@ -43,6 +43,10 @@ func (r *exportRun) findOmissionReason(ctx context.Context, file client.File) (r
 	return reason, err
 }
 
+func (r *exportRun) warnAboutOmission(entry client.Entry, reason string) {
+	r.addWarning("omitted the version of position %d: %s", entry.Version, reason)
+}
+
 // listOmissions returns the differences between two positions that git need not show, because
 // one side is omitted. It adds a warning for each omitted new side.
 func (r *exportRun) listOmissions(
@@ -50,7 +54,7 @@ func (r *exportRun) listOmissions(
 ) (map[string]client.Difference, error) {
 	candidates, omissions := map[string]client.Difference{}, map[string]client.Difference{}
 	var entries []client.Entry
-	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, "") {
+	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, r.options.Prefix) {
 		if err != nil {
 			return nil, err
 		}
@@ -62,7 +66,7 @@ func (r *exportRun) listOmissions(
 	}
 	omitEntry := func(entry client.Entry, reason string) {
 		if omissions[entry.Path] = candidates[entry.Path]; entry.Version > oldPosition {
-			r.addWarning("omitted the version of position %d: %s", entry.Version, reason)
+			r.warnAboutOmission(entry, reason)
 		}
 	}
 	skipEntry := func(entry client.Entry, err error) {
@@ -110,7 +114,7 @@ func (r *exportRun) checkUndecodableFiles(ctx context.Context, commit string) er
 // replacesUndecodableVersion finds a repair that keeps the declared hash, and so changes git's tree but not the tree digest.
 func (r *exportRun) replacesUndecodableVersion(ctx context.Context, oldPosition, newPosition uint64) (bool, error) {
 	var replaced []client.Entry
-	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, "") {
+	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, r.options.Prefix) {
 		if err != nil {
 			return false, err
 		} else if difference.Old != nil {

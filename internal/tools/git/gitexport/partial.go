@@ -22,7 +22,11 @@ func (r *exportRun) loadTree(ctx context.Context, position uint64, skippedImport
 			imports.Attempts[index].EndPosition = lineage.UnboundedPosition
 		}
 	}
-	return lineage.LoadExportedTree(ctx, r.store, imports, position)
+	tree, err := lineage.LoadExportedTree(ctx, r.store, imports, position)
+	if err != nil {
+		return nil, err
+	}
+	return tree, r.limitTree(ctx, tree)
 }
 
 // checkUnfinishedImport refuses a position that holds a part of an import, unless options.SkipUnfinishedImport is set.

@@ -30,6 +30,8 @@ func (r *exportRun) verifyCommit(ctx context.Context, previous, current checkpoi
 	if err != nil {
 		return err
 	}
+	isExcluded := func(file gitrepo.File) bool { return r.isExcluded(file.Path) }
+	removed, added = slices.DeleteFunc(removed, isExcluded), slices.DeleteFunc(added, isExcluded)
 	expected := current.head.TreeDigest.Subtract(previous.head.TreeDigest)
 	if actual, err := r.ComputeDigestChange(ctx, removed, added); err != nil || actual == expected {
 		return err

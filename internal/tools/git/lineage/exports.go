@@ -20,10 +20,11 @@ const exportRecordDirectory = "cutlog/exports-v1"
 
 // Export says that Commit was made from the tree at Position. A repository may lack the commit.
 type Export struct {
-	Commit   string
-	Position uint64
-	// HistoryHash is empty in a record of the store. Any other source may be of another cluster: see BelongsTo.
-	HistoryHash string
+	Commit string
+	// A record of the store has only a Position. Any other source may be of another cluster: see BelongsTo.
+	Trailers
+	// HasPrefix means that Commit has only the changes below one directory.
+	HasPrefix bool
 	// IsRewritten means that Commit only quotes the trailers of the export, as a squash or a cherry-pick does.
 	IsRewritten bool
 }
@@ -37,9 +38,10 @@ func (e Export) BelongsTo(ctx context.Context, store *client.Client, snapshot cl
 	return head.HistoryHash.String() == e.HistoryHash, err
 }
 
-// RecordExport records that commit has the tree of head: in the store or, with a token that may only read, in the git directory.
-func RecordExport(ctx context.Context, sequencers *control.Client, repository *gitrepo.Repository, commit string, head client.Head) error {
-	err := sequencers.PutImportTag(ctx, protocol.ExportRecord{Commit: commit, Position: head.Position}.FormatTagName(), 0)
+// RecordExport records that commit has the tree that trailers describe: in the store or, with a token that may only read, in the git directory.
+func RecordExport(ctx context.Context, sequencers *control.Client, repository *gitrepo.Repository, commit string, trailers Trailers) error {
+	record := protocol.ExportRecord{Commit: commit, Position: trailers.Position, HasPrefix: trailers.Prefix != ""}
+	err := sequencers.PutImportTag(ctx, record.FormatTagName(), 0)
 	if !errors.Is(err, client.ErrPermissionDenied) && !errors.Is(err, client.ErrLimitExceeded) {
 		return err
 	}
@@ -51,14 +53,13 @@ func RecordExport(ctx context.Context, sequencers *control.Client, repository *g
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return err
 	}
-	trailers := fmt.Appendf(nil, TrailersFormat, head.Position, head.HistoryHash)
-	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d-%s", head.Position, commit)), trailers, 0o666)
+	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d-%s", trailers.Position, commit)), []byte(trailers.Format()), 0o666)
 }
 
 // ListRecordedExports returns the exports that tags and the git directory of repository record.
 func ListRecordedExports(ctx context.Context, tags []client.Tag, repository *gitrepo.Repository) (exports []Export, _ error) {
 	for _, record := range protocol.ParseExportRecords(tags) {
-		exports = append(exports, Export{Commit: record.Commit, Position: record.Position})
+		exports = append(exports, Export{Commit: record.Commit, Trailers: Trailers{Position: record.Position}, HasPrefix: record.HasPrefix})
 	}
 	gitDirectory, err := repository.GetCommonDirectory(ctx)
 	if err != nil {
@@ -83,8 +84,8 @@ func ListRecordedExports(ctx context.Context, tags []client.Tag, repository *git
 
 func parseTrailers(commit string, text []byte, isRewritten bool) (exports []Export) {
 	for _, match := range copiedTrailersPattern().FindAllSubmatch(text, -1) {
-		exported := newExportedCommit(nil, match[1], match[2])
-		exports = append(exports, Export{commit, exported.Position, exported.HistoryHash, isRewritten})
+		trailers := newTrailers(match[1:])
+		exports = append(exports, Export{commit, trailers, trailers.Prefix != "", isRewritten})
 	}
 	return exports
 }
@@ -114,8 +115,17 @@ func ListCommittedExports(
 			exports = append(exports, parseTrailers(commitIDs[index], content, true)...)
 			return
 		}
-		exports = append(exports, Export{Commit: commitIDs[index], Position: exported.Position, HistoryHash: exported.HistoryHash})
+		exports = append(exports, Export{Commit: commitIDs[index], Trailers: exported.Trailers, HasPrefix: exported.Prefix != ""})
 		parents[exported.FirstParent] = true
 	})
 	return exports, parents, err
+}
+
+// ReadPrefix returns the directory to which the export of commit is limited.
+func ReadPrefix(ctx context.Context, repository *gitrepo.Repository, commit string) (string, error) {
+	content, err := repository.RunGit(ctx, "cat-file", "commit", commit)
+	if exported := ParseExportedCommit([]byte(content + "\n")); exported != nil {
+		return exported.Prefix, err
+	}
+	return "", err
 }

@@ -88,7 +88,7 @@ func LoadExportedTree(ctx context.Context, store *client.Client, imports Lineage
 		tree.Writers = nil
 	}
 	tree.dropCollisions(otherFiles)
-	return tree, tree.updateDigest(ctx, store)
+	return tree, tree.UpdateDigest(ctx, store)
 }
 
 // addWriter credits published to the newest of attempts that may have saved it.
@@ -178,7 +178,8 @@ func (t *ExportedTree) dropCollisions(otherFiles map[string]bool) {
 	})
 }
 
-func (t *ExportedTree) updateDigest(ctx context.Context, store *client.Client) error {
+// UpdateDigest replaces the stored files in Head.TreeDigest by those of Restored.
+func (t *ExportedTree) UpdateDigest(ctx context.Context, store *client.Client) error {
 	if len(t.Restored) == 0 {
 		return nil
 	}

@@ -27,6 +27,8 @@ type ancestor struct {
 	position uint64
 	// record is zero for a merged export.
 	record protocol.ImportRecord
+	// hasPrefix is lineage.Export.HasPrefix.
+	hasPrefix bool
 }
 
 // Bases are the records that relate a snapshot to the source.
@@ -72,7 +74,7 @@ func (m *Merger) FindBases(ctx context.Context, tags []client.Tag, imports linea
 	var otherRecords []protocol.ImportRecord
 	for _, record := range records {
 		if isAncestor[record.Commit] {
-			bases.ancestors, otherRecords = append(bases.ancestors, ancestor{record.Commit, record.Position, record}), nil
+			bases.ancestors, otherRecords = append(bases.ancestors, ancestor{record.Commit, record.Position, record, false}), nil
 			bases.HasOtherRepository = bases.HasOtherRepository && !lineage.IsExactImport(record)
 			continue
 		}
@@ -204,10 +206,10 @@ func (b *Bases) findCommonPosition() uint64 {
 	return b.snapshot.Position()
 }
 
-// GetMergedPosition returns the position of the newest export that the source descends from, or 0.
+// GetMergedPosition returns the position of the newest export of the whole tree that the source descends from, or 0.
 func (b *Bases) GetMergedPosition() uint64 {
 	for _, listed := range slices.Backward(b.ancestors) {
-		if listed.record.Commit == "" {
+		if listed.record.Commit == "" && !listed.hasPrefix {
 			return listed.position
 		}
 	}

@@ -15,9 +15,17 @@ import (
 // those that only trailers name. Each costs a read of the changed paths, and possibly a merge for each import since.
 const maxOlderExports = 32
 
+// exportKey identifies the files of an export.
+type exportKey struct {
+	position uint64
+	// prefix is empty despite hasPrefix if the clone lacks the commit. The whole tree of position then stands for the export.
+	hasPrefix bool
+	prefix    string
+}
+
 // export is a tree of the store that may have reached upstream without its commit.
 type export struct {
-	position uint64
+	exportKey
 	// commit is empty for the import of another source. tree is that of commit, or empty if the files come from the store.
 	commit, tree string
 	// isEnclosed means that upstream has merged it, but only as a part of a later export. Upstream may have restored
@@ -38,17 +46,20 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 	if err := cmp.Or(recordedErr, committedErr, unmergedErr, err); err != nil {
 		return err
 	}
-	var merged, enclosed []lineage.Export
+	var merged, enclosed, rewritten []lineage.Export
 	for _, listed := range committed {
 		switch {
 		case listed.IsRewritten:
-			unmerged = append(unmerged, listed)
+			rewritten = append(rewritten, listed)
 		case isEnclosed[listed.Commit]:
 			enclosed = append(enclosed, listed)
 		default:
 			merged = append(merged, listed)
 		}
 	}
+	// The commit of a single change counts only if it ends an export, which has a record, or if upstream has taken it.
+	isSingleChange := func(listed lineage.Export) bool { return listed.ParentPosition != 0 }
+	unmerged, enclosed = slices.DeleteFunc(unmerged, isSingleChange), slices.DeleteFunc(enclosed, isSingleChange)
 	var lastImportPosition uint64
 	if len(b.ancestors) > 0 {
 		lastImportPosition = b.ancestors[len(b.ancestors)-1].position
@@ -57,51 +68,71 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 	merged, committedErr = b.selectExports(ctx, merged, 0)
 	unmerged, unmergedErr = b.selectExports(ctx, append(unmerged, b.listOtherImports(tags)...), lineage.UnboundedPosition)
 	enclosed, err = b.selectExports(ctx, enclosed, lineage.UnboundedPosition)
-	if err := cmp.Or(recordedErr, committedErr, unmergedErr, err); err != nil {
+	rewritten, rewrittenErr := b.selectExports(ctx, dropContinuedExports(rewritten), lastImportPosition)
+	if err := cmp.Or(recordedErr, committedErr, unmergedErr, rewrittenErr, err); err != nil {
 		return err
 	}
-	return b.addExports(ctx, recorded, slices.Concat(merged, enclosed, unmerged), isEnclosed)
+	return b.addExports(ctx, recorded, slices.Concat(merged, enclosed, unmerged, rewritten), isEnclosed)
+}
+
+// dropContinuedExports keeps only the last of consecutive changes, whose tree has the others.
+func dropContinuedExports(exports []lineage.Export) []lineage.Export {
+	isParent := map[exportKey]bool{}
+	for _, listed := range exports {
+		isParent[exportKey{listed.ParentPosition, listed.HasPrefix, listed.Prefix}] = true
+	}
+	return slices.DeleteFunc(exports, func(listed lineage.Export) bool {
+		return isParent[exportKey{listed.Position, listed.HasPrefix, listed.Prefix}]
+	})
 }
 
 // addExports takes the exports that records name, and those that only trailers or the records of imports do.
 func (b *Bases) addExports(ctx context.Context, recorded, others []lineage.Export, isEnclosed map[string]bool) error {
 	var commits []string
-	isTagged := map[uint64]bool{}
-	for index, listed := range slices.Concat(recorded, others) {
+	isTagged := map[exportKey]bool{}
+	for _, listed := range slices.Concat(recorded, others) {
 		commits = append(commits, listed.Commit)
-		isTagged[listed.Position] = isTagged[listed.Position] || index < len(recorded) && listed.HistoryHash == ""
 	}
 	isAncestor, err := b.merger.findAncestors(ctx, commits)
 	if err != nil {
 		return err
 	}
-	exports := map[uint64]export{}
+	exports := map[exportKey]export{}
 	for index, listed := range slices.Concat(recorded, others) {
 		// The history hash of a collected position is unknown, so only a tag shows that its export is this cluster's.
 		isUnverified := listed.HistoryHash != "" && !b.hasTree(listed.Position)
 		isMerged, isPresent := isAncestor[listed.Commit]
-		added, isListed := exports[listed.Position]
+		key := exportKey{listed.Position, listed.HasPrefix, listed.Prefix}
+		if key.hasPrefix && key.prefix == "" && isPresent {
+			if key.prefix, err = lineage.ReadPrefix(ctx, b.merger.source.Repository, listed.Commit); err != nil {
+				return err
+			}
+		}
+		isTagged[key] = isTagged[key] || index < len(recorded) && listed.HistoryHash == ""
+		added, isListed := exports[key]
 		switch {
-		case isUnverified && isTagged[listed.Position]:
+		case isUnverified && isTagged[key]:
 			continue
 		case isMerged && !listed.IsRewritten && !isEnclosed[listed.Commit] && !isUnverified:
-			b.ancestors = append(b.ancestors, ancestor{commit: listed.Commit, position: listed.Position})
+			b.ancestors = append(b.ancestors, ancestor{commit: listed.Commit, position: listed.Position, hasPrefix: listed.HasPrefix})
 			continue
 		}
-		added.position, added.isUnverified = listed.Position, isUnverified
+		added.exportKey, added.isUnverified = key, isUnverified
 		added.isEnclosed = isEnclosed[listed.Commit] && (added.isEnclosed || !isListed)
 		if isPresent && !listed.IsRewritten && added.tree == "" && (index < len(recorded) || isUnverified) {
 			added.commit, added.tree = listed.Commit, listed.Commit
 		}
 		added.commit = cmp.Or(added.commit, listed.Commit)
-		exports[listed.Position] = added
+		exports[key] = added
 	}
 	slices.SortStableFunc(b.ancestors, func(left, right ancestor) int { return cmp.Compare(left.position, right.position) })
 	commits = nil
-	for _, position := range slices.Sorted(maps.Keys(exports)) {
-		if added := exports[position]; added.tree != "" {
+	for _, added := range slices.SortedFunc(maps.Values(exports), func(left, right export) int {
+		return cmp.Or(cmp.Compare(left.position, right.position), cmp.Compare(left.prefix, right.prefix), cmp.Compare(left.commit, right.commit))
+	}) {
+		if added.tree != "" {
 			b.exports, commits = append(b.exports, added), append(commits, added.commit)
-		} else if b.hasTree(position) {
+		} else if b.hasTree(added.position) {
 			b.exports = append(b.exports, added)
 		} else {
 			b.addExpiredExport(added)
@@ -131,7 +162,7 @@ func (b *Bases) GetSettlement() (position uint64, isNew bool) {
 	for _, listed := range exports {
 		// A position that needed no commit has the changes of an earlier one.
 		isTaken := func(other export) bool { return other.commit == listed.commit && other.position <= taken }
-		if listed.commit != "" && slices.ContainsFunc(exports, isTaken) {
+		if listed.commit != "" && (!listed.hasPrefix || listed.position <= taken) && slices.ContainsFunc(exports, isTaken) {
 			position = max(position, listed.position)
 		}
 	}
@@ -168,7 +199,7 @@ func (b *Bases) listOtherImports(tags []client.Tag) (exports []lineage.Export) {
 		isAncestor := slices.ContainsFunc(b.ancestors, func(listed ancestor) bool { return listed.commit == record.Commit })
 		isOtherRepository := b.HasOtherRepository && lineage.IsCommitImport(record) && !isAncestor
 		if isOtherRepository || record.Directory != "" && record.State == protocol.ImportExact {
-			exports = append(exports, lineage.Export{Position: record.Position})
+			exports = append(exports, lineage.Export{Trailers: lineage.Trailers{Position: record.Position}})
 		}
 	}
 	return exports

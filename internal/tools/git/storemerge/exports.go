@@ -112,7 +112,7 @@ func (m *Merger) applyExports(
 		if previousBase := base; !listed.isEnclosed && !listed.isUnverified {
 			if base, err = m.advanceBase(ctx, base, tree, upstream); err != nil {
 				return "", nil, err
-			} else if base != previousBase {
+			} else if base != previousBase && !listed.hasPrefix {
 				bases.takenPosition = listed.position
 			}
 		}

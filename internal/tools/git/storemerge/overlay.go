@@ -44,6 +44,10 @@ func (m *Merger) overlayStore(ctx context.Context, tree string, snapshot client.
 
 // overlayExport returns tree with the state that exported has at paths.
 func (m *Merger) overlayExport(ctx context.Context, tree string, exported export, paths map[string]bool) (string, error) {
+	if exported.prefix != "" {
+		paths = maps.Clone(paths)
+		maps.DeleteFunc(paths, func(path string, _ bool) bool { return !change.HasPrefix(path, exported.prefix) })
+	}
 	if exported.tree == "" {
 		return m.overlayStore(ctx, tree, m.store.NewSnapshot(exported.position), paths)
 	}

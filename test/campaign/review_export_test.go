@@ -1,0 +1,151 @@
+package campaign
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+)
+
+// putFile keeps the file's mode.
+func (f *fixture) putFile(agentName, message, path, content string) {
+	ctx := testcluster.NewContext(f.T)
+	agent, err := f.Store.OpenAgent(ctx, agentName)
+	require.NoError(f.T, err)
+	entries, err := f.Store.NewSnapshot(f.GetHead()).StatFiles(ctx, []string{path})
+	require.NoError(f.T, err)
+	put := client.Put(path, []byte(content), client.BaseVersion(entries[0].Version))
+	_, err = agent.Save(ctx, client.Change{Message: message, Files: []client.Operation{put}})
+	require.NoError(f.T, err)
+	require.NoError(f.T, agent.Close(ctx))
+}
+
+func (f *gitFixture) listAuthors(revisions string) []string {
+	return strings.Fields(f.runGit("log", "--reverse", "--format=%an", revisions))
+}
+
+func TestBlameOfAPerChangeExportNamesEachLinesAgent(t *testing.T) {
+	lines := strings.SplitAfter(generateLines("original", 12), "\n")
+	f := startGitFixture(t, tree{"run": "executable:" + strings.Join(lines, ""), "a": "1"})
+	expectedAuthors := map[string]string{}
+	for index := range 8 {
+		agentName := fmt.Sprint("agent-", index%3)
+		lines[index] = fmt.Sprintf("edit %d\n", index)
+		expectedAuthors[lines[index]] = agentName
+		f.putFile(agentName, fmt.Sprint("Edit line ", index), "run", strings.Join(lines, ""))
+		if index == 4 {
+			f.runCommand(0, "export . --branch night --per-change")
+		}
+	}
+	f.RunIn(f.repository, 3, "put", "run", "/dev/null", "--base", "1")
+	f.SaveFiles("mover", tree{"a": absent, "a/b": "1"})
+	f.runCommand(0, "export . --branch night --per-change")
+
+	require.Len(t, f.listAuthors("main..night"), 9, "the conflict has no commit")
+	require.Equal(t, "Edit line 7", f.runGit("log", "-1", "--format=%s", "night^"))
+	require.Equal(t, "run", f.runGit("diff", "--name-only", "main", "night^"))
+	require.Empty(t, f.runGit("log", "--summary", "--format=", "main..night^"), "a put without a mode keeps it")
+	actualAuthors := map[string]string{}
+	var author string
+	for line := range strings.Lines(f.runGit("blame", "--line-porcelain", "-L1,8", "night", "--", "run") + "\n") {
+		if name, isAuthor := strings.CutPrefix(line, "author "); isAuthor {
+			author = strings.TrimSpace(name)
+		} else if text, isText := strings.CutPrefix(line, "\t"); isText {
+			actualAuthors[text] = author
+		}
+	}
+	require.Equal(t, expectedAuthors, actualAuthors)
+	f.runCommand(0, "export . --branch again --per-change")
+	require.Equal(t, f.runGit("rev-parse", "night"), f.runGit("rev-parse", "again"))
+	f.runGit("fsck", "--strict")
+}
+
+func TestPerChangeExportTakesMessagesAsText(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "0"})
+	for index, message := range []string{"", "a\x00b", "x\ndone\n", "Cutlog-Prefix: \"other\"", "Cutlog-Skipped-Import: git-1\n"} {
+		f.putFile([]string{"...", "-a"}[index%2], message, "a", fmt.Sprint(index+1))
+		f.runCommand(0, "export . --branch night --per-change")
+	}
+	require.Len(t, f.listAuthors("main..night"), 5)
+	f.runGit("fsck", "--strict")
+}
+
+func TestPerChangeExportCombinesImportedAndCollectedChanges(t *testing.T) {
+	f := startArchivedGitFixture(t, tree{"a": "0", "b": "0"})
+	f.SaveFiles("collected", tree{"a": "1"})
+	f.SaveFiles("collected", tree{"a": "2"})
+	f.collectHistory()
+	f.SaveFiles("retained", tree{"a": "3"})
+	require.Contains(t, f.runCommand(0, "export . --branch night --per-change"), "they were collected")
+	require.Equal(t, []string{"cutlog", "retained"}, f.listAuthors("main..night"))
+
+	f.commitEdits(tree{"b": "upstream"})
+	f.Run("import", f.repository)
+	f.SaveFiles("later", tree{"a": "4"})
+	f.runCommand(0, "export . --branch night --per-change")
+	require.ElementsMatch(t, []string{"cutlog", "retained", "cutlog", "later"}, f.listAuthors("main..night"))
+	f.mergeBranch("night")
+	f.requireTreeAfterImport("", tree{"a": "4", "b": "upstream"})
+}
+
+func TestImportKeepsTheRevertOfOneCherryPickedChange(t *testing.T) {
+	f := startGitFixture(t, tree{"a": "0"})
+	f.SaveFiles("agent", tree{"a": "1"})
+	f.SaveFiles("agent", tree{"a": "0"})
+	for index := range 40 {
+		f.SaveFiles("agent", tree{fmt.Sprint("later", index): "1"})
+	}
+	f.runCommand(0, "export . --branch night --per-change")
+	f.runGit("cherry-pick", "night~41", "night~40..night")
+	expected := f.readStore()
+	f.runGit("branch", "-D", "night")
+	f.requireTreeAfterImport("", expected)
+}
+
+func TestPrefixExportHasOnlyItsDirectory(t *testing.T) {
+	f := startGitFixture(t, tree{"a/1": "0", "a/2": "0", "ab/1": "0", "gone/1": "0", "top": "0"})
+	f.SaveFiles("both", tree{"a/1": "1", "a/2": absent, "ab/1": "1"})
+	f.SaveFiles("other", tree{"top": "1", "gone/1": absent})
+	f.runCommand(0, "export . --branch a --prefix a --per-change")
+	require.Equal(t, []string{"both"}, f.listAuthors("main..a"))
+	require.Equal(t, "M\ta/1\nD\ta/2", f.runGit("diff", "--name-status", "main", "a"))
+	f.runCommand(0, "export . --branch gone --prefix gone/")
+	require.Equal(t, "D\tgone/1", f.runGit("diff", "--name-status", "main", "gone"))
+	f.requireRefusal(1, "export . --branch a", `was exported with --prefix "a"`)
+	f.requireRefusal(1, "export . --branch b --prefix top", "is a file")
+	require.Contains(t, f.runCommand(1, "export . --branch b --prefix b"), "there is no directory")
+	f.requireRefusal(1, "import . --replace", "top: saved at position")
+
+	f.mergeBranch("a")
+	f.commitEdits(tree{"a/1": "upstream"})
+	f.requireTreeAfterImport("", tree{"a/1": "upstream", "ab/1": "1", "top": "1"})
+	f.SaveFiles("later", tree{"a/3": "1"})
+	f.runCommand(0, "export . --branch a --prefix a")
+	require.Equal(t, "A\ta/3", f.runGit("diff", "--name-status", "main", "a"))
+	f.runGit("fsck", "--strict")
+}
+
+func TestImportKeepsRevertsOfEachTeamsSquashedExport(t *testing.T) {
+	for _, collects := range []bool{false, true} {
+		t.Run(fmt.Sprint("collects=", collects), func(t *testing.T) {
+			f := startArchivedGitFixture(t, tree{"a/1": "0", "b/1": "0", "c/1": "0"})
+			f.SaveFiles("agent", tree{"a/1": "1", "b/1": "1", "c/1": "1"})
+			for _, team := range []string{"a", "b"} {
+				f.runCommand(0, "export . --branch "+team+" --prefix "+team)
+				f.runGit("merge", "--squash", team)
+				f.runGit("commit", "-m", "Squash")
+			}
+			require.Equal(t, "0", gittest.ReadTree(t, f.repository)["c/1"])
+			f.SaveFiles("agent", tree{"a/1": "0", "b/1": "0"})
+			if collects {
+				f.collectHistory()
+			}
+			f.requireTreeAfterImport("", tree{"a/1": "0", "b/1": "0", "c/1": "1"})
+		})
+	}
+}
