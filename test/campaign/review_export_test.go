@@ -42,7 +42,7 @@ func TestBlameOfAPerChangeExportNamesEachLinesAgent(t *testing.T) {
 			f.runCommand(0, "export . --branch night --per-change")
 		}
 	}
-	f.RunIn(f.repository, 3, "put", "run", "/dev/null", "--base", "1")
+	f.RunIn(f.repository, 3, "put", "run", "/dev/null", "--base-version", "1")
 	f.SaveFiles("mover", tree{"a": absent, "a/b": "1"})
 	f.runCommand(0, "export . --branch night --per-change")
 
@@ -113,9 +113,9 @@ func TestPrefixExportHasOnlyItsDirectory(t *testing.T) {
 	f.SaveFiles("other", tree{"top": "1", "gone/1": absent})
 	f.runCommand(0, "export . --branch a --prefix a --per-change")
 	require.Equal(t, []string{"both"}, f.listAuthors("main..a"))
-	require.Equal(t, "M\ta/1\nD\ta/2", f.runGit("diff", "--name-status", "main", "a"))
+	require.Equal(t, "M\ta/1\nD\ta/2", f.runGit("diff", "--name-status", "main", "a", "--"))
 	f.runCommand(0, "export . --branch gone --prefix gone/")
-	require.Equal(t, "D\tgone/1", f.runGit("diff", "--name-status", "main", "gone"))
+	require.Equal(t, "D\tgone/1", f.runGit("diff", "--name-status", "main", "gone", "--"))
 	f.requireRefusal(1, "export . --branch a", `was exported with --prefix "a"`)
 	f.requireRefusal(1, "export . --branch b --prefix top", "is a file")
 	require.Contains(t, f.runCommand(1, "export . --branch b --prefix b"), "there is no directory")
@@ -126,7 +126,7 @@ func TestPrefixExportHasOnlyItsDirectory(t *testing.T) {
 	f.requireTreeAfterImport("", tree{"a/1": "upstream", "ab/1": "1", "top": "1"})
 	f.SaveFiles("later", tree{"a/3": "1"})
 	f.runCommand(0, "export . --branch a --prefix a")
-	require.Equal(t, "A\ta/3", f.runGit("diff", "--name-status", "main", "a"))
+	require.Equal(t, "A\ta/3", f.runGit("diff", "--name-status", "main", "a", "--"))
 	f.runGit("fsck", "--strict")
 }
 
@@ -148,4 +148,14 @@ func TestImportKeepsRevertsOfEachTeamsSquashedExport(t *testing.T) {
 			f.requireTreeAfterImport("", tree{"a/1": "0", "b/1": "0", "c/1": "1"})
 		})
 	}
+}
+
+func TestImportFollowsARenameFromBeforeAMergedPrefixExport(t *testing.T) {
+	content := generateLines("line", 20)
+	f := startGitFixture(t, tree{"a/1": "0", "b/old": content})
+	f.SaveFiles("agent", tree{"a/1": "1", "b/old": absent, "b/new": content})
+	f.runCommand(0, "export . --branch team --prefix a")
+	f.mergeBranch("team")
+	f.commitEdits(tree{"b/old": content + "upstream\n"})
+	f.requireTreeAfterImport("", tree{"a/1": "1", "b/new": content + "upstream\n"})
 }

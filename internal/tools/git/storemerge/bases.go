@@ -196,8 +196,10 @@ func (b *Bases) ListRoots(ctx context.Context) ([]string, error) {
 // findCommonPosition returns a position whose tree the merge base descends from, as far as the records show one.
 func (b *Bases) findCommonPosition() uint64 {
 	for index, listed := range slices.Backward(b.ancestors) {
-		if listed.record.State == protocol.ImportExact || index == 0 { // the record of a merged export is zero
+		if !listed.hasPrefix && (listed.record.State == protocol.ImportExact || index == 0) { // the record of a merged export is zero
 			return listed.position
+		} else if index == 0 {
+			return 0
 		}
 	}
 	if len(b.exports) > 0 {
