@@ -14,7 +14,7 @@ func newExportCommand() *cobra.Command {
 		Use: "export REPOSITORY --branch NAME", Short: "Commit the tree to a git branch", Args: cobra.ExactArgs(1),
 		Long: "Commit the tree on top of the imported commit, or of the branch's earlier exports.\n" +
 			"A branch with any other commit is never moved.",
-		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-change --prefix src/parser --at 9001",
+		Example: "  cutlog export ~/src/project --branch night\n  cutlog export ~/src/project --branch night --per-change --prefix src",
 	}
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	var options gitexport.Options
@@ -22,7 +22,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVarP(&options.Message, "message", "m", "", "the last commit's message")
 	command.Flags().BoolVar(&options.PerTag, "per-tag", false, "also commit at each tagged position")
 	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
-	command.Flags().BoolVar(&options.PerChange, "per-change", false, "commit each applied change, with its agent as the author and its message")
+	command.Flags().BoolVar(&options.PerChange, "per-change", false, "commit each applied change, with its agent and its message")
 	prefix := command.Flags().String("prefix", "", "export only the changes inside this `directory`, at their full paths")
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
 	command.Flags().StringVar(&options.Parent, "parent", "", "the `commit` that the tree is based on, if the recorded import is unusable")

@@ -38,7 +38,7 @@ func (e Export) BelongsTo(ctx context.Context, store *client.Client, snapshot cl
 	return head.HistoryHash.String() == e.HistoryHash, err
 }
 
-// RecordExport records that commit has the tree that trailers describe: in the store or, with a token that may only read, in the git directory.
+// RecordExport records that commit has the tree of trailers: in the store or, with a token that may only read, in the git directory.
 func RecordExport(ctx context.Context, sequencers *control.Client, repository *gitrepo.Repository, commit string, trailers Trailers) error {
 	record := protocol.ExportRecord{Commit: commit, Position: trailers.Position, HasPrefix: trailers.Prefix != ""}
 	err := sequencers.PutImportTag(ctx, record.FormatTagName(), 0)
