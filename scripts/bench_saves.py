@@ -11,6 +11,7 @@ import argparse
 import os
 import signal
 import subprocess
+import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
@@ -42,8 +43,15 @@ def wait_for_load(bench: subprocess.Popen[str]) -> None:
         raise RuntimeError(f"the benchmark ended before its load, with status {bench.wait()}")
 
 
+def create_checkpoint(cluster: Cluster) -> None:
+    backup = cluster.start_command(CORES, ["backup", "--timeout", "60s"])
+    if (errors := backup.communicate()[1]) and backup.returncode != 0:
+        raise RuntimeError(f"the checkpoint failed: {errors}")
+
+
 def load_tree(cluster: Cluster, flags: Sequence[object]) -> None:
     cluster.run_bench(select_cores(16, 32), [*flags, "--duration", 0, "--burst-rate", 0, "--verify=false"])
+    create_checkpoint(cluster)
     subprocess.run(["sync", "-f", cluster.directory], check=True)
 
 
@@ -89,11 +97,13 @@ def print_phase(phase: Any, rate: float) -> None:
 
 
 def measure_campaign(options: argparse.Namespace, bench_flags: list[str]) -> None:
-    def scale_count(count: int, minimum: int = 1) -> int:
-        return max(round(count * float(options.size)), minimum)
+    def scale_count(count: int) -> int:
+        return max(round(count * float(options.size)), 1)
 
-    cluster_flags: list[object] = ["--tls", "--debug", "--flush-latency", "4ms", "--resolvers", scale_count(3, 2)]
-    cluster_flags += ["--indexers", 2 * scale_count(6), "--log-servers", 3 * scale_count(2)]
+    cluster_size = options.cluster_size or options.size
+    cluster_flags = ["--tls", "--debug", "--flush-latency", "4ms", "--resolvers", max(round(3 * cluster_size), 2)]
+    cluster_flags += ["--indexers", 2 * max(round(6 * cluster_size), 1)]
+    cluster_flags += ["--log-servers", 3 * max(round(2 * cluster_size), 1)]
     flags = ["--profile", "campaign", "--files", scale_count(160_000), "--build-files", scale_count(4000)]
     with run_cluster(options.binary, select_cores(0, 14), cluster_flags, {"GOMAXPROCS": "2"}) as cluster:
         load_tree(cluster, [*flags, "--agents", 20])
@@ -105,16 +115,17 @@ def measure_campaign(options: argparse.Namespace, bench_flags: list[str]) -> Non
         agents = start_bench(cluster, select_cores(14, 30), [*flags, "--worker-index", 0])
         readers = start_bench(cluster, select_cores(30, 32), [*flags, "--worker-index", 1])
         wait_for_load(agents)
+        # A checkpoint starts every 20 s. This one makes the burst pay for nearly all of its own saves.
+        checkpoint = threading.Timer(LEAD_SECONDS + options.seconds - 2, create_checkpoint, [cluster])
+        checkpoint.start()
         time.sleep(LEAD_SECONDS + 1)
-        # A checkpoint starts every 20 s. This one makes sure that the burst has one.
-        backup = cluster.start_command(select_cores(30, 32), ["backup", "--timeout", "30s"])
         if options.fault:
             time.sleep(options.seconds / 4)
             inject_fault(cluster, options.fault)
         print_profile = start_profile(cluster, options.profile_roles, [agents.pid], options.seconds - 2)
         report = read_report(agents)
         read_report(readers)
-        backup.communicate()
+        checkpoint.join()
         cluster.verify_records(select_cores(14, 32), records)
         burst = report["phases"][1]
         rate = (burst["applied"] + burst["conflicts"]) / burst["seconds"]
@@ -164,6 +175,7 @@ def main() -> None:
     parser.add_argument("binary", type=lambda name: Path(name).resolve())
     parser.add_argument("scenario", choices=scenarios)
     parser.add_argument("--size", type=float, default=len(CORES) / FULL_CORE_COUNT, help="default: cores / 32")
+    parser.add_argument("--cluster-size", type=float, help="campaign: scales the nodes; default: --size")
     parser.add_argument("--seconds", type=int, default=12, help="length of the burst, or of each step")
     parser.add_argument("--rates", type=int, nargs="+", default=range(24_000, 80_001, 8000), help="edits/s at size 1")
     parser.add_argument("--profile-roles", nargs="+", default=[], choices=[*SERVER_ROLES, "client"])
