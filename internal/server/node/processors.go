@@ -12,11 +12,9 @@ import (
 )
 
 // With a second processor, each message also wakes a second thread, which finds no work. So a
-// quiet node runs on one, and then samples its load more often (journal/aligned-batches.md).
+// quiet node runs on one (journal/aligned-batches.md).
 const (
-	processorSampleInterval, quietSampleInterval = 200 * time.Millisecond, 50 * time.Millisecond
-	// A search or a build needs all of an indexer's processors at once.
-	indexerSampleInterval = 20 * time.Millisecond
+	processorSampleInterval = 200 * time.Millisecond
 	// A node becomes quiet after quietSampleCount successive samples below quietCores, and stays so below busyCores.
 	quietCores, busyCores, quietSampleCount = 0.45, 0.75, 3
 	// A node is never quiet while a goroutine waits for maxQuietDelay, as behind a long computation or a read from the disk.
@@ -27,6 +25,11 @@ const (
 // wakes another thread, whose caches are cold (journal/save-path.md). Sequencers and gateways need
 // theirs for the burst of a gateway's failover, which ends before a sample (journal/gateway-failover.md).
 var baseProcessorCounts = map[cluster.Role]int{cluster.Aggregator: 2, cluster.Sequencer: 8, cluster.LogServer: 4, cluster.Gateway: 16}
+
+// quietSampleIntervals has the roles that need their processors at once, as for a search or a build. Their ticks wake them anyway.
+var quietSampleIntervals = map[cluster.Role]time.Duration{
+	cluster.Indexer: 25 * time.Millisecond, cluster.Resolver: 50 * time.Millisecond, cluster.Sequencer: 50 * time.Millisecond,
+}
 
 // processorTuner selects GOMAXPROCS: 1 while the node is quiet, and otherwise from base to limit.
 type processorTuner struct {
@@ -59,13 +62,10 @@ func (t *processorTuner) addSample(usedCores float64, delay time.Duration) {
 }
 
 func (t *processorTuner) getSampleInterval() time.Duration {
-	switch {
-	case t.count > 1:
-		return processorSampleInterval
-	case t.role == cluster.Indexer:
-		return indexerSampleInterval
+	if interval, isSet := quietSampleIntervals[t.role]; isSet && t.count == 1 {
+		return interval
 	}
-	return quietSampleInterval
+	return processorSampleInterval
 }
 
 // tuneProcessors sets GOMAXPROCS until ctx ends.
@@ -76,7 +76,8 @@ func tuneProcessors(ctx context.Context, tuner *processorTuner) {
 	defer runtime.GOMAXPROCS(tuner.limit)
 	for previousTime, previousUsage := time.Now(), cputime.GetProcessTime(); ; {
 		runtime.GOMAXPROCS(tuner.count) // stops the world only if the count differs
-		dueTime := findFirstTick(tuner.getSampleInterval())
+		interval := tuner.getSampleInterval()
+		dueTime := FindNextTick(interval/2, interval)
 		if !retry.Sleep(ctx, time.Until(dueTime)) {
 			return
 		}

@@ -7,8 +7,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// TickInterval is the period of Machine.Tick.
-const TickInterval = 20 * time.Millisecond
+// TickInterval is the period of Machine.Tick. It equals the feed's, so that both share their wakeups.
+const TickInterval = 25 * time.Millisecond
 
 // Source is where a lookup reads. Each has its own queue, so one that is slow delays only the subscriptions that need it.
 type Source uint8
