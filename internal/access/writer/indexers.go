@@ -86,13 +86,12 @@ func (w *watch) queryCandidates(now time.Duration, candidates []*peer, interval 
 	}
 }
 
-// leaveIfWorse runs while an outcome is late. The longer that an indexer has responded during the wait, the less a short silence explains.
+// leaveIfWorse runs while an outcome is late.
 func (w *watch) leaveIfWorse(now, waited, timeout time.Duration) {
 	queryInterval := backoff.ComputeDelay(waited, timeout, MaxRetryInterval, nil)
-	minSilence := backoff.ComputeDelay(waited-w.indexer.getSilence(now), timeout/slownessFactor, MaxRetryInterval, nil)
 	candidates := w.listCandidates(now, queryInterval)
 	for _, candidate := range candidates {
-		if w.indexer.isWorseThan(candidate, now, minSilence) {
+		if w.indexer.isWorseThan(candidate, now, timeout/slownessFactor) {
 			w.subscribe(now, candidate)
 			break
 		}
