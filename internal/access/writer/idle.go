@@ -12,15 +12,12 @@ import (
 // The leader closes a segment whose replicas hear nothing from its writer for a minute. An idle log renews its
 // segment, because only an open segment acknowledges saves while the sequencers are down (journal/idle-segments.md).
 const (
-	defaultRenewalInterval = 15 * time.Second
 	// A log is dormant after dormancyRenewalCount renewals without a save.
 	dormancyRenewalCount = 20
 	// A client renews only the most recently used of its dormant logs: a gateway cannot know which agents are gone.
 	defaultMaxDormantLogs = 4096
 	// The renewals of an interval fall on renewalTickCount instants, so that they share packets.
 	renewalTickCount = 256
-	// registrationDelay lets a log's first record register it, and paces the attempts while a replica is down.
-	registrationDelay = time.Second
 )
 
 type idleState struct {

@@ -8,17 +8,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// searchInterval is the least time between two steps of a search, times the control stride: thousands of clients may search at once.
-	searchInterval = 40 * time.Millisecond
-	// leaseTimeout exceeds the time for which a follower still names a leader that has stopped.
-	leaseTimeout = 200 * time.Millisecond
-	// idleTimeout closes the connections to the sequencers, which a healthy log never needs. A client that needs
-	// them again within maxIdleTimeout keeps them that long, so that repeated probes cause no handshakes.
-	idleTimeout    = 200 * time.Millisecond
-	maxIdleTimeout = time.Minute
-)
-
 // LeaderRequest is a request that follows the sequencer leader until it has a response.
 type LeaderRequest struct {
 	Agent string

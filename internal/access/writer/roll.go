@@ -10,12 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// maxProbeInterval bounds the backoff between the probes of a segment that is degraded, but works.
-	maxProbeInterval     = 8 * time.Second
-	maxFlushTimeoutShift = 6
-	slowFlushRetention   = time.Minute
-)
+const maxFlushTimeoutShift = 6
 
 // rollPolicy paces a log's probes and rolls. A roll cannot be undone, and acknowledgements wait until a leader
 // serves it. So only a quorum that is permanently lost forces one; in every other case the writer keeps its

@@ -27,6 +27,28 @@ const (
 	slownessFactor = 4
 )
 
+// Requests to the leader.
+const (
+	// searchInterval is the least time between two steps of a search, times the control stride: thousands of clients may search at once.
+	searchInterval = 40 * time.Millisecond
+	// leaseTimeout exceeds the time for which a follower still names a leader that has stopped.
+	leaseTimeout = 200 * time.Millisecond
+	// idleTimeout closes the connections to the sequencers, which a healthy log never needs. A client that needs
+	// them again within maxIdleTimeout keeps them that long, so that repeated probes cause no handshakes.
+	idleTimeout    = 200 * time.Millisecond
+	maxIdleTimeout = time.Minute
+)
+
+// Segments that are idle or degraded.
+const (
+	defaultRenewalInterval = 15 * time.Second
+	// registrationDelay lets a log's first record register it, and paces the attempts while a replica is down.
+	registrationDelay = time.Second
+	// maxProbeInterval bounds the backoff between the probes of a segment that is degraded, but works.
+	maxProbeInterval   = 8 * time.Second
+	slowFlushRetention = time.Minute
+)
+
 // computeRetryDelay is the backoff of anything that sends a message.
 func (c *Client) computeRetryDelay(waited time.Duration) time.Duration {
 	return backoff.ComputeDelay(waited, MinRetryInterval, MaxRetryInterval, c.config.Random)

@@ -12,12 +12,8 @@ import (
 // If checkSource refuses a node that gives itself another address, each of the two nodes takes the other for down.
 // Either may be the one that gives the status, so both record the cause.
 
-const (
-	// expectedAddressHeader, in such a refusal, is the address that the receiver has for the source.
-	expectedAddressHeader = "Cutlog-Expected-Address"
-	// addressConflictTTL exceeds the time between two refusals of a node that keeps dialing.
-	addressConflictTTL = 3 * handshakeTimeout
-)
+// expectedAddressHeader, in such a refusal, is the address that the receiver has for the source.
+const expectedAddressHeader = "Cutlog-Expected-Address"
 
 type addressConflict struct {
 	source, receiver                  cluster.NodeID

@@ -10,9 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// PageTimeout bounds a node's fetch of one page of blocks, content or slot data. It allows for 16 MiB on a slow network.
-const PageTimeout = 10 * time.Second
-
 // Target names the nodes that can serve a call.
 type Target struct {
 	// ListNodes returns a new slice. It is called again when the view changes.

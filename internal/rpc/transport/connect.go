@@ -22,12 +22,6 @@ import (
 // ?newer_than=VERSION the response is 204 unless the view is newer.
 const ViewPath = "/v1/cluster"
 
-const (
-	gatewayRaceDelay   = 150 * time.Millisecond
-	maxConnectDuration = 500 * time.Millisecond
-	viewTimeout        = 30 * time.Second
-)
-
 func newClientDialer(config ClientConfig) (*Dialer, error) {
 	gateways, err := ParseServers(config.Servers)
 	if err != nil {

@@ -36,16 +36,7 @@ const (
 	HistoryHeader = "Cutlog-History"
 )
 
-const (
-	connectTimeout   = 2 * time.Second
-	handshakeTimeout = 10 * time.Second
-	// unacknowledgedTimeout closes a connection across a silent partition. TCP's
-	// own backoff would keep it stalled long after the partition heals.
-	unacknowledgedTimeout = 4 * time.Second
-	// keepAliveTime replaces Go's 15 s, which is less than the time between a slow agent's reads from one of many indexers.
-	keepAliveTime      = time.Minute
-	maxIdleConnections = 256
-)
+const maxIdleConnections = 256
 
 var tcpDialer = tcpstats.Dialer{Timeout: connectTimeout, KeepAlive: keepAliveTime, Control: configureSocket}
 

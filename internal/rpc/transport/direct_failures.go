@@ -9,13 +9,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-const (
-	// unreachableDelay exceeds an election, so the death of a leader sends no burst of connections to the gateways.
-	unreachableDelay = 2 * time.Second
-	// failureRetention is how long after its first failure an address is given another chance.
-	failureRetention = 30 * time.Second
-)
-
 // directFailures tracks a client's failed connections to nodes.
 type directFailures struct {
 	byAddress sync.Map // host:port to addressFailures

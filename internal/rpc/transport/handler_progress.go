@@ -9,9 +9,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
-// handlerProgressInterval is the least time between a handler's start and each of its CallProgress messages.
-const handlerProgressInterval = 250 * time.Millisecond
-
 // sendProgress is the progress handler of a call that loads content. It is safe for concurrent use.
 func (c *inboundCall) sendProgress() {
 	c.session.mutex.Lock()

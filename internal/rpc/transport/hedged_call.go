@@ -19,21 +19,8 @@ import (
 const (
 	// A call is hedged once it has taken hedgeFactor times as long as the alternative is expected to.
 	hedgeFactor = 3
-	// minDialTime is the least time that a hedge allows for a new connection.
-	minDialTime = 60 * time.Millisecond
-	// slowPeriod is how long a node that failed or was overtaken is tried last.
-	slowPeriod = 2 * time.Second
-	// A client reads from each of many groups only every few seconds, and must not forget meanwhile that a whole group is late.
-	hedgeHalfLife = 5 * slowPeriod
 	// After standbyCallCount point reads on one connection, a client connects to the rest of a group of up to maxStandbyGroupSize.
 	standbyCallCount, maxStandbyGroupSize = 3, 3
-	// A call looks at the view and the budget again after a quarter of its age, within these bounds.
-	minCheckInterval = 20 * time.Millisecond
-	maxCheckInterval = 500 * time.Millisecond
-	// A client fetches the view once a call with a failed attempt has lasted refreshDelayAfterFailure,
-	// or once its nodes have been silent for refreshDelay, which exceeds the long poll of a follow.
-	refreshDelayAfterFailure = 400 * time.Millisecond
-	refreshDelay             = 2 * time.Second
 )
 
 var classPolicies = [protocol.ClassCount]struct {

@@ -11,12 +11,9 @@ import (
 // TCP detects a dead connection only as far as the next proxy, which may acknowledge bytes and discard them.
 // So both ends of a tunnelled stream send keepalives, and close the stream when a read receives no byte for keepaliveTimeout.
 // A request for a reply would not do: it could wait behind a large frame for any time.
-const (
-	// keepaliveHeader, in the upgrade request, asks the node to do its part.
-	keepaliveHeader   = "Cutlog-Keepalive"
-	keepaliveInterval = unacknowledgedTimeout / 2
-	keepaliveTimeout  = keepaliveInterval + unacknowledgedTimeout
-)
+
+// keepaliveHeader, in the upgrade request, asks the node to do its part.
+const keepaliveHeader = "Cutlog-Keepalive"
 
 var errKeepaliveTimeout = errors.New("the tunnel received nothing for " + keepaliveTimeout.String())
 

@@ -14,8 +14,6 @@ import (
 const (
 	// Frames above maxMediumFrameSize have their own budget, so that their queue does not delay smaller ones.
 	maxMediumFrameSize = 16 << 20
-	// While other frames wait for memory, a sender has stallTimeout for each maxBufferSize of its frame, and ChunkTimeout for all of it.
-	stallTimeout = 2 * time.Second
 	// A client may be on any link, so its frame holds little more than what has arrived. A node's is one chunk, which saves a copy.
 	clientChunkSize, nodeChunkSize = 1 << 20, lengthPrefixSize + maxFrameSize
 )

@@ -14,13 +14,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
-const (
-	// A connection that lasted this long resets the dial backoff.
-	stableConnectionAge = time.Second
-	// A link that carries only calls is closed after one to two idleIntervals without any.
-	idleInterval = 2 * time.Minute
-)
-
 var errQueueFull = apierror.New(apierror.Overloaded, "the connection's send queue is full")
 
 // errHistoryIDReceived ends a stream whose handshake named no history or an earlier one, because the peer accepts no data on it.

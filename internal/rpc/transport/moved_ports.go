@@ -31,9 +31,6 @@ type movedPorts struct {
 	respondingAddresses sync.Map
 }
 
-// respondingAddressTTL bounds the use of an address that no periodic probe renews.
-const respondingAddressTTL = 10 * time.Second
-
 type respondingAddress struct {
 	address    string
 	expiryTime time.Time

@@ -9,13 +9,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// A node is silent if it has sent nothing for pingTimeout after a ping.
-	pingTimeout = 300 * time.Millisecond
-	// hangTimeout covers a node that responds to pings while its handlers are blocked, as by a failed disk.
-	hangTimeout = 5 * time.Second
-)
-
 type outageHandlerKey struct{}
 
 // WithOutageHandler makes calls run handle, possibly many times, while every node of their target is down,

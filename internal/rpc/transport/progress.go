@@ -7,13 +7,6 @@ import (
 	"time"
 )
 
-const (
-	// progressInterval is the least time between two reports of a progressTracker.
-	progressInterval = 50 * time.Millisecond
-	// A transfer has stopped after transferTimeout without a byte, which allows for TCP's retransmissions.
-	transferTimeout = time.Second
-)
-
 // progressTracker reports a frame that takes long to arrive, for as long as its bytes keep coming.
 type progressTracker struct {
 	report func()

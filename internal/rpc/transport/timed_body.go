@@ -6,11 +6,7 @@ import (
 	"time"
 )
 
-const (
-	// ChunkTimeout is how long a transfer may pause before its connection is closed.
-	ChunkTimeout   = 2 * time.Minute
-	bodyChunkBytes = 64 << 10
-)
+const bodyChunkBytes = 64 << 10
 
 type timedBody struct {
 	io.ReadCloser

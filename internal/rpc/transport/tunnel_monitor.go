@@ -9,9 +9,6 @@ import (
 
 // A client's tunnels may pass through several gateways, and a writer makes no calls. So a view refresh does not find every paused gateway.
 
-// gatewaySilenceTimeout exceeds the interval of the keepalives that any tunnel through a running gateway delivers.
-const gatewaySilenceTimeout = keepaliveInterval + gatewaySwitchDelay
-
 // monitorTunnel runs from the dial of peer through host until ctx ends. One silent node causes no
 // check of the gateway while another tunnel through host delivers bytes.
 func (e *Endpoint) monitorTunnel(ctx context.Context, peer *link, host string) {

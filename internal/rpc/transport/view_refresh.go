@@ -15,17 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	minRefreshInterval = time.Second
-	maxRefreshInterval = 30 * time.Second
-	refreshTimeout     = 5 * time.Second
-	// nodeViewTimeout is how long a poll or a refresh asks the nodes. A refresh then asks the configured gateways.
-	nodeViewTimeout = time.Second
-	// A client leaves the gateway of its tunnels after gatewaySwitchDelay without a response.
-	gatewaySwitchDelay = 500 * time.Millisecond
-	probeRaceDelay     = 10 * time.Millisecond
-	probeCount         = 2 * cluster.ReplicaCount
-)
+const probeCount = 2 * cluster.ReplicaCount
 
 func selectRandomNodes(nodes []cluster.NodeID, maxCount int) []cluster.NodeID {
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })

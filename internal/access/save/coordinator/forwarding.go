@@ -8,11 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	// The owner drops a save that waits forwardLease after the last query, so it holds no record of a cancelled save for long.
-	forwardLease       = 4 * time.Second
-	maxDelayedForwards = 100_000
-)
+const maxDelayedForwards = 100_000
 
 // forward is the condition of a save that another gateway runs. That may rightly take long, as it does while
 // ordering is down. So its duration never causes a takeover; an owner that fails a liveness check does.

@@ -9,9 +9,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-// probeTimeout is the silence after which a gateway has failed.
-const probeTimeout = 100 * time.Millisecond
-
 // Connectivity says which roles a gateway reaches. Its methods must not block.
 type Connectivity interface {
 	EncodeReport() []byte

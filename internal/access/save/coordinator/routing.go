@@ -15,13 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-const (
-	defaultMaxCachedAgents = 100_000
-	// takeoverWait bounds a save's wait for a takeover, so that it still reaches a live owner while the sequencers are down.
-	takeoverWait = 300 * time.Millisecond
-	// takeoverTimeout covers the recovery of a segment that holds a large change.
-	takeoverTimeout = 30 * time.Second
-)
+const defaultMaxCachedAgents = 100_000
 
 var errNotOwner = apierror.New(apierror.Unavailable, "this gateway does not have the writer")
 

@@ -11,13 +11,6 @@ import (
 // This file holds the rules for a save at one writer. An error other than Unavailable says that the
 // change will never appear, so each one depends on a committed fact, never on the writer's memory alone.
 
-const (
-	// gapTimeout is how long a save waits for its pipelined predecessors.
-	gapTimeout = time.Second
-	// After ownershipCheckDelay, a gap more likely means that another gateway has written the predecessors.
-	ownershipCheckDelay = 10 * time.Millisecond
-)
-
 // Append starts c as a save at the next sequence, and sets c.Sequence. An error consumes no sequence, and c gets no event.
 func (w *Writer) Append(now time.Duration, c *Call) error {
 	if !w.Log.IsWritable() {

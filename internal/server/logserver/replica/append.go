@@ -25,8 +25,6 @@ const (
 	// recordOverhead is charged for each record, on top of its payload.
 	recordOverhead       = 256
 	reservedShareDivisor = 4
-	// bufferTimeout frees the records behind a gap that nobody fills.
-	bufferTimeout = 5 * time.Second
 	// maxAcknowledgedTails bounds the signatures that one query can cause. A correct writer has no more records in flight.
 	maxAcknowledgedTails = 8192
 )

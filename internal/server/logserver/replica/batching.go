@@ -9,12 +9,10 @@ import (
 
 // Each flush starts a report, a cut and a Raft round, which cost far more than a record. So a replica
 // spaces its flushes, which batches every later stage (journal/light-load.md, journal/aligned-batches.md).
-const (
-	// The interval is at most 1/writerPeriodDivisor of the mean time between two records
-	// of one writer, so that writers which wait for each save are hardly slowed down.
-	writerPeriodDivisor = 4
-	loadSampleInterval  = 500 * time.Millisecond
-)
+//
+// The interval is at most 1/writerPeriodDivisor of the mean time between two records
+// of one writer, so that writers which wait for each save are hardly slowed down.
+const writerPeriodDivisor = 4
 
 // batcher holds small records back until their batch is due.
 type batcher struct {

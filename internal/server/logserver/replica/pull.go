@@ -8,15 +8,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
-const (
-	// The timeout doubles with each failure, because one record can take seconds to arrive.
-	minPullTimeout = 3 * roundLength
-	maxPullTimeout = 10 * time.Second
-	// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
-	pullShareDivisor = 8
-	// A backfill may run backfillBurst ahead of its bandwidth budget. That exceeds a round, at which a paused one resumes.
-	backfillBurst = 2 * roundLength
-)
+// Pulls have 1/pullShareDivisor of the admission limits, however much the writers use: replication goes before saves.
+const pullShareDivisor = 8
 
 // pull is the one outstanding PullRecords to a peer.
 type pull struct {

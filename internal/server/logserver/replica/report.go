@@ -18,11 +18,6 @@ const (
 	segmentReportBytes = 24
 	hashBytes          = 8
 
-	// A tail that has not moved is queried after one round and, if it is still
-	// not cut, repeated after two. Most are cut by then and are never repeated.
-	repeatDelay = 2 * roundLength
-	// Both then back off to maxRepeatInterval.
-	maxRepeatInterval = 3 * roundLength
 	// When cuts are late, every tail is due. All shards together then repeat clusterRepeatCount tails at a time.
 	clusterRepeatCount = 4096
 )
