@@ -44,6 +44,8 @@ def wait_for_load(bench: subprocess.Popen[str]) -> None:
 
 
 def create_checkpoint(cluster: Cluster) -> None:
+    if not (cluster.directory / "cluster" / "archive").exists():  # a release before the archive
+        return
     backup = cluster.start_command(CORES, ["backup", "--timeout", "60s"])
     if (errors := backup.communicate()[1]) and backup.returncode != 0:
         raise RuntimeError(f"the checkpoint failed: {errors}")
