@@ -40,7 +40,10 @@ func TestNewLeaderListsABacklog(t *testing.T) {
 
 // The blocked reports stand in for slow fetches of headers. A real log server would list the broken link.
 func TestStatusListsABacklogOfAnOpenSegment(t *testing.T) {
-	for _, saveInterval := range []time.Duration{50 * time.Millisecond, 10 * time.Second} {
+	// With a moving tail, the sampled record may precede the backlog, so a second sample is needed.
+	for saveInterval, timeout := range map[time.Duration]time.Duration{
+		10 * time.Second: 10 * time.Second, 50 * time.Millisecond: 15 * time.Second,
+	} {
 		runSegmentFault(t, func(s *simulation, agent scriptedAgent) {
 			isListed := func() bool {
 				err := s.checkProblems()
@@ -59,7 +62,7 @@ func TestStatusListsABacklogOfAnOpenSegment(t *testing.T) {
 			defer crashProcesses(followers[0])()
 			saveFor(25*time.Second, false)
 			defer s.blockReports(agent.listReplicas()...)()
-			if saveFor(10*time.Second, true); !isListed() {
+			if saveFor(timeout, true); !isListed() {
 				s.fail("the status does not list the open segment: %v", s.checkProblems())
 			}
 		})
