@@ -33,6 +33,9 @@ func compileTypeScript(t *testing.T) string {
 	compiler := testcluster.FindProgram(t, filepath.Join(source, "node_modules", ".bin", "tsc"))
 	text, err := exec.CommandContext(t.Context(), compiler, "--project", filepath.Join(source, "tests"), "--outDir", output).CombinedOutput()
 	require.NoError(t, err, "%s", text)
+	for _, directory := range []string{"src", "tests"} { // this makes go test's cache depend on the sources
+		require.NoError(t, filepath.Walk(filepath.Join(source, directory), func(_ string, _ os.FileInfo, err error) error { return err }))
+	}
 	for _, name := range []string{"package.json", "node_modules"} {
 		require.NoError(t, os.Symlink(filepath.Join(source, name), filepath.Join(output, name)))
 	}

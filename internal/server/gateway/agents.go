@@ -21,7 +21,7 @@ func (c *call) serveAgents() error {
 }
 
 func (c *call) sendAgentPage(pattern agents.Pattern, cursor uint32) error {
-	return c.sendLargeJSON(c.writer, c.request.WithContext(c.queryContext), c.tagLists, 1, func() (any, error) {
+	return c.sendLargeJSON(c.writer, c.request.WithContext(c.queryContext), c.agentPages, 1, func() (any, error) {
 		return c.reader.ReadAgentPage(c.queryContext, pattern, cursor)
 	})
 }

@@ -46,8 +46,8 @@ type memory struct {
 	searches *budget
 	// pageShares has a part of pages for each set of slots, so that the streams of a group that is down leave room for others.
 	pageShares sync.Map
-	// tagLists and statusPage are for responses of unknown size.
-	tagLists, statusPage *budget
+	// tagLists, agentPages and statusPage are for responses of unknown size.
+	tagLists, agentPages, statusPage *budget
 }
 
 func newMemory(directory string, diskBytes int64) *memory {
@@ -58,7 +58,8 @@ func newMemory(directory string, diskBytes int64) *memory {
 		rebases:  tieredBudget{newBudget(32 << 20), newBudget(128 << 20)},
 		merges:   tieredBudget{newBudget(32 << 20), newBudget(512 << 20)},
 		searches: newBudget(192 << 20), listings: newBudget(128 << 20),
-		scans: newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4), statusPage: newBudget(2),
+		scans: newBudget(256 << 20), pages: newBudget(192 << 20), tagLists: newBudget(4),
+		agentPages: newBudget(4), statusPage: newBudget(2),
 		// A large buffer gets three quarters of MemoryBytes.
 		overflowSpool: spool.NewStore(spool.Options{Directory: directory, MemoryBytes: maxSaveBodyBytes * 4 / 3, Timeout: memoryTimeout}),
 	}
