@@ -37,9 +37,11 @@ The cost: an evicted agent that sends nothing during its suspension keeps its ep
 | --- | --- | --- | --- |
 | A Raft command each | not built: each would add a flush beside the cuts | | |
 | A read index each, at once | 640 to 990 | 17.6, 18.9, 19.3, 17.7, 13.1 | 28.1, 23.2, 20.8, 84.5, 14.2 |
-| **One read index for each tick of 10 ms** | 100 | ALONE | LOOP |
+| **One read index for each tick of 10 ms** | 100 | 12.3, 69.8, 14.7, 64.8, 26.4 | 31.8, 16.4, 30.5, 19.4, 18.7 |
+| The same, at a load average of 110 | 100 | 18.9, 30.5, 20.6, 16.8, 177.8 | 26.9, 22.2, 22.5, 26.3, 23.1 |
 
-The first measured row ran under a load average of 400, but each round was worse than the one before it, so the loop's own CPU time mattered.
+The first measured row ran under a load average of 400, but each round was worse than the one before it, so the loop's own CPU time mattered. With the tick, the medians of ten rounds are 23.5 and 22.8 ms,
+and the machine's noise is larger than any difference. Each suspension took 6 to 42 ms.
 A longer delay was not tried: after 40 ms of silence a writer searches for another leader.
 
 ## Where the counters live
@@ -59,9 +61,14 @@ While the resolvers are down it fails, and says that the agents are suspended.
 
 `BenchmarkManyAgents`, with 50,000 open segments on the same 3 cores:
 
-| Command | ms |
-| --- | --- |
-MANY
+| Command | First version, two runs, ms | With the queue, ms |
+| --- | --- | --- |
+| `list` | 537 to 661 | 421 to 519 |
+| `list`, after the logs were closed | 823, 602 | 774 |
+| `suspend` of one agent | 91, 114 | 74 |
+| of 1,111 | 674, 1,801 | 105 |
+| of all | 4,540, 3,916 | 3,019 |
 
-The sweep visits 25,600 segments a second, so with 50,000 it would find one agent's segment after up to 2 s. The leader therefore starts up to 1,024 recoveries when it applies the rule.
-`suspend '*'` seals and closes each segment separately, with one command each. Batching those is what stands between it and a second.
+The sweep visits 25,600 segments a second, so with 50,000 it would find one agent's segment after up to 2 s. The first version started 1,024 recoveries when it applied the rule, and left the rest to the sweep,
+which explains the row of 1,111. The leader now queues them all, and starts 256 in each tick. The listing did not change; its difference is noise.
+`suspend '*'` seals and closes each segment separately, with one command each, and that pace alone takes 2 s for 50,000. Reaching a second needs seals and closes in batches.

@@ -18,7 +18,14 @@ Most agent frameworks are written in TypeScript or Python. Saving exactly once o
 Writing each scenario twice would let the copies drift. Each client has a driver of 60 lines that runs one call for each line of input, and the scenarios are in Go, beside the real cluster and a reverse proxy that injects the faults.
 Both clients passed them at the first run. To see that they can fail, rules were removed from the TypeScript client one at a time:
 
-MUTANTS
+| Removed | The suite got |
+| --- | --- |
+| `previous_epoch` in an open | `fenced`, after the late open |
+| `request_id` in a tag write | the tag moved back |
+| the record of an unresolved save | a second change sent at that sequence |
+| the check for a stream's last line | a short listing |
+| the fixed position of a resumed download | a later version |
+| the history header | a write in the re-created cluster |
 
 ## Installing from git
 

@@ -39,6 +39,7 @@ func NewController(current *controller.Term, pacer *cuts.Pacer) *Controller {
 // Tick takes the nodes whose full disks must stop all saves.
 func (c *Controller) Tick(blockingDisks []cluster.NodeID) {
 	c.Recoverer.tickRecoveries()
+	c.Recoverer.startSuspendedRecoveries()
 	c.Placer.weighShards()
 	c.evictor.proposeEviction()
 	c.Ownership.sendRefusals()

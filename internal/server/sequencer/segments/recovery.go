@@ -26,6 +26,8 @@ type Recoverer struct {
 	*controller.Term
 	pacer      *cuts.Pacer
 	recoveries []*recovery
+	// suspended has the segments of suspended agents whose recoveries have yet to start.
+	suspended []*state.Segment
 }
 
 // CountRecoveries returns the number of recoveries under way.

@@ -6,18 +6,24 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
-const (
-	// maxImmediateRecoveries start when a suspension is applied. The sweep starts the others at its own pace.
-	maxImmediateRecoveries = 1024
-	maxRefusalsPerTick     = 512
-)
+// These bound the leader's work in one tick.
+const maxSuspendedRecoveriesPerTick, maxRefusalsPerTick = 256, 512
 
-// RecoverSuspendedSegments follows the suspension of pattern.
+// RecoverSuspendedSegments follows the suspension of pattern. The sweep would find them too, but among 50,000 only after 2 s.
 func (c *Recoverer) RecoverSuspendedSegments(pattern agents.Pattern) {
-	for _, live := range c.State.ListUnownedSegments(pattern, maxImmediateRecoveries) {
+	c.suspended = append(c.suspended, c.State.ListUnownedSegments(pattern, len(c.State.LiveSegments))...)
+	c.startSuspendedRecoveries()
+}
+
+func (c *Recoverer) startSuspendedRecoveries() {
+	count := min(len(c.suspended), maxSuspendedRecoveriesPerTick)
+	for _, live := range c.suspended[:count] {
 		if !live.Closed {
 			c.StartRecovery(live)
 		}
+	}
+	if c.suspended = c.suspended[count:]; len(c.suspended) == 0 {
+		c.suspended = nil
 	}
 }
 
