@@ -32,9 +32,10 @@ func (a *Agent) UpdateFiles(
 	ctx context.Context, paths []string, message string, edit func(contents map[string][]byte) error,
 ) (Receipt, error) {
 	paths = slices.Compact(slices.Sorted(slices.Values(paths)))
+	source := a.client.reader
 	return a.saveUntilCurrent(ctx, message, func() ([]Operation, error) {
-		files, err := a.client.reader.ReadLatestFiles(ctx, paths)
-		if err != nil {
+		files, err := source.ReadLatestFiles(ctx, paths)
+		if source = source.WithRepeatedReads(); err != nil {
 			return nil, err
 		}
 		contents := make(map[string][]byte, len(files))

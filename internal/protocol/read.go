@@ -157,6 +157,8 @@ type ReadFiles struct {
 	At          PositionSelector
 	Files       []FileQuery
 	WithContent bool
+	// IsRepeat means that the read follows a conflict.
+	IsRepeat bool
 }
 
 // Code implements codec.Value.
@@ -165,6 +167,7 @@ func (m *ReadFiles) Code(c *codec.Coder) {
 	m.At.Code(c)
 	codec.Values(c, &m.Files)
 	c.Bool(&m.WithContent)
+	c.Bool(&m.IsRepeat)
 }
 
 // Files has the results of the first queries of ReadFiles: at least one, and all of them without WithContent.

@@ -26,7 +26,7 @@ func getFilesProfile(request *ReadFiles) Profile {
 	}
 	profile.LoadsContent = true
 	isCached := func(file FileQuery) bool { return file.CachedVersion != 0 }
-	profile.IsRepeat = profile.Class == PointClass && slices.ContainsFunc(request.Files, isCached)
+	profile.IsRepeat = profile.Class == PointClass && (request.IsRepeat || slices.ContainsFunc(request.Files, isCached))
 	return profile
 }
 

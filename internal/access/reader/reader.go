@@ -91,6 +91,13 @@ func (r *Reader) WithRelays(findRelay indexquery.FindRelayFunc) *Reader {
 	return &copied
 }
 
+// WithRepeatedReads returns a copy of r for the reads after a conflict, which may pass an indexer's backlog.
+func (r *Reader) WithRepeatedReads() *Reader {
+	copied := *r
+	copied.indexers = r.indexers.WithRepeatedReads()
+	return &copied
+}
+
 // WithStartAfter returns a copy of r whose listings, trees and differences have only the paths after path.
 func (r *Reader) WithStartAfter(path string) *Reader {
 	copied := *r

@@ -95,7 +95,7 @@ type VisitFunc func(index int, file save.File) error
 // Rebase passes the operations of the rebased change to visit, in order, and returns the position of their bases.
 // After an error, such as MergeConflict, the caller discards them. The new change must not require the previous one, which lost.
 func Rebase(ctx context.Context, source *reader.Reader, lost *Change, options Options, visit VisitFunc) (uint64, error) {
-	return rebaseChange(ctx, source.WithUndecodableSkipped(func(change.Entry, error) {}), lost, options, visit)
+	return rebaseChange(ctx, source.WithRepeatedReads().WithUndecodableSkipped(func(change.Entry, error) {}), lost, options, visit)
 }
 
 // run is one rebase.

@@ -28,6 +28,7 @@ type Client struct {
 	callTimeout time.Duration
 	// findRelay is nil outside a gateway.
 	findRelay FindRelayFunc
+	isRepeat  bool
 }
 
 // NewClient returns a client of all the indexers in the dialer's view.
@@ -40,12 +41,23 @@ func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
 
 // WithPageTimeout returns a copy of c whose streams fail as Unavailable when no indexer returns a page within timeout.
 func (c *Client) WithPageTimeout(timeout time.Duration) *Client {
-	return &Client{c.dialer, c.node, timeout, c.startAfter, c.callTimeout, c.findRelay}
+	copied := *c
+	copied.pageTimeout = timeout
+	return &copied
 }
 
 // WithStartAfter returns a copy of c whose scans yield only the paths after path.
 func (c *Client) WithStartAfter(path string) *Client {
-	return &Client{c.dialer, c.node, c.pageTimeout, path, c.callTimeout, c.findRelay}
+	copied := *c
+	copied.startAfter = path
+	return &copied
+}
+
+// WithRepeatedReads returns a copy of c whose reads of files have protocol.ReadFiles.IsRepeat.
+func (c *Client) WithRepeatedReads() *Client {
+	copied := *c
+	copied.isRepeat = true
+	return &copied
 }
 
 var anyIndexer = transport.TargetRole(cluster.Indexer)

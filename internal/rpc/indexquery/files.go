@@ -80,7 +80,7 @@ func (r *fileRead) readFromOwners(ctx context.Context, at *protocol.PositionSele
 
 func (r *fileRead) readFromOwner(ctx context.Context, at *protocol.PositionSelector, destination route, indexes []int) error {
 	for len(indexes) > 0 {
-		request := protocol.ReadFiles{At: *at, Files: r.selectQueries(indexes), WithContent: r.withContent}
+		request := protocol.ReadFiles{At: *at, Files: r.selectQueries(indexes), WithContent: r.withContent, IsRepeat: r.client.isRepeat}
 		response, err := callAtPosition(ctx, r.client, &request.At, func(ctx context.Context) (*protocol.Files, error) {
 			return callOwner(ctx, r.client, destination, protocol.ReadFilesCall, &request)
 		})
