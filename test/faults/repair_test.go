@@ -12,12 +12,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/bench/loadgen"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
 // replaceAfter exceeds the pauses of a loaded machine.
 const replaceAfter = "4s"
+
+// lowerRate is for a load that continues during a repair. The status of an overloaded cluster never becomes clean.
+func lowerRate(config *loadgen.Config) { config.Rate, config.PointReadRate = 60, 10 }
 
 func findNodeStatus(status *cluster.Status, name string) (cluster.NodeStatus, bool) {
 	if index := slices.IndexFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Name == name }); index >= 0 {
@@ -69,7 +73,7 @@ func TestPlacementIsRestoredWhenAZoneReturns(t *testing.T) {
 	bed := startTestBed(t, "--zones", "3", "--gateways", "3", "--spare-log-servers", "1", "--spare-sequencers", "1",
 		"--replace-after", replaceAfter)
 	bed.WaitUntilHealthy()
-	running, lost := bed.startLoad(), bed.ListNodesInZone("2")
+	running, lost := bed.startLoad(lowerRate), bed.ListNodesInZone("2")
 	killNodes(lost...)
 	bed.waitForReplacement(bed.GetNode("sequencer-2"), bed.GetNode("logserver-2"))
 	waitForProblem(bed.Cluster, "the loss of zone 1 would stop shard 1: it has logserver-")
@@ -85,7 +89,7 @@ func TestSparesReplaceEveryRoleOfTheReadTier(t *testing.T) {
 	bed := startTestBed(t, "--resolvers", "2", "--spare-resolvers", "1", "--spare-indexers", "1", "--spare-aggregators", "1",
 		"--replace-after", replaceAfter)
 	bed.WaitUntilHealthy()
-	running := bed.startLoad()
+	running := bed.startLoad(lowerRate)
 	dead := []*testcluster.Node{bed.GetNode("indexer-1"), bed.GetNode("resolver-1"), bed.GetNode("aggregator-1")}
 	killNodes(dead...)
 	bed.waitForReplacement(dead...)
@@ -105,13 +109,13 @@ func TestSparesReplaceEveryRoleOfTheReadTier(t *testing.T) {
 func TestOtherGroupTakesTheSlotsOfADeadGroup(t *testing.T) {
 	bed := startTestBed(t, "--indexers", "4", "--replace-after", replaceAfter)
 	bed.WaitUntilHealthy()
-	bed.startLoad().finish()
+	bed.startLoad(lowerRate).finish()
 	bed.Run("backup")
 	dead := []*testcluster.Node{bed.GetNode("indexer-1"), bed.GetNode("indexer-2")}
 	killNodes(dead...)
 	bed.waitForReplacement(dead...)
 	bed.verify()
-	running := bed.startLoad()
+	running := bed.startLoad(lowerRate)
 	bed.restartAndWait(dead...)
 	bed.WaitForStatus(func(status *cluster.Status) error {
 		if len(status.Groups) != 2 || status.Groups[1].SlotCount != cluster.SlotCount/2 {
@@ -126,7 +130,7 @@ func TestOtherGroupTakesTheSlotsOfADeadGroup(t *testing.T) {
 func TestSparesCopyASoleSurvivor(t *testing.T) {
 	t.Parallel()
 	bed := &testBed{testcluster.StartWithoutArchive(t, "--spare-log-servers", "2", "--replace-after", replaceAfter), t, t.TempDir()}
-	bed.startLoad().finish()
+	bed.startLoad(lowerRate).finish()
 	bed.WaitUntilHealthy()
 	position, servers := bed.getHeadPosition(), bed.ListNodes(cluster.LogServer)
 	agent, err := bed.Dial().OpenAgent(testcluster.NewContext(t), "open-during-the-failure")
@@ -138,7 +142,7 @@ func TestSparesCopyASoleSurvivor(t *testing.T) {
 		waitForProblem(bed.Cluster, dead.Name+` is draining: its removal waits for \d+ open segments to be closed, which needs logserver-`)
 	}
 	waitForProblem(bed.Cluster, "cannot be recovered, so their agents cannot be reopened: they wait for logserver-1, logserver-2")
-	running := bed.startLoad()
+	running := bed.startLoad(lowerRate)
 	bed.WaitForStatus(func(status *cluster.Status) error {
 		for _, spare := range servers[3:] {
 			if node, _ := findNodeStatus(status, spare.Name); node.Shard != 1 || node.Backfilling || node.UnderReplicatedSegments > 0 {
@@ -183,7 +187,7 @@ func TestStatusPrintsTheCommandThatGivesUpTwoLostMembers(t *testing.T) {
 
 func TestShardWithoutASpareIsRetiredAndFormedAgain(t *testing.T) {
 	bed := startTestBed(t, "--log-servers", "6", "--replace-after", replaceAfter)
-	running, dead := bed.startLoad(), bed.GetNode("logserver-6")
+	running, dead := bed.startLoad(lowerRate), bed.GetNode("logserver-6")
 	waitForSpareCount := func(expected int) {
 		bed.WaitForStatus(func(status *cluster.Status) error {
 			spares := slices.DeleteFunc(status.Nodes, func(node cluster.NodeStatus) bool { return !node.Spare })
@@ -200,7 +204,7 @@ func TestShardWithoutASpareIsRetiredAndFormedAgain(t *testing.T) {
 	running.finish()
 	bed.Run("backup")
 	bed.verify()
-	running = bed.startLoad()
+	running = bed.startLoad(lowerRate)
 	bed.restartAndWait(dead)
 	waitForSpareCount(0)
 	running.finish()

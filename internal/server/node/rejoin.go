@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,8 +33,8 @@ func (p *process) rejoinCluster(ctx context.Context) error {
 			return p.adoptID(newest, view)
 		}
 		err := control.NewClient(p.ClientDialer).RejoinNode(requestContext, p.Self)
-		if err != nil && !retry.Sleep(requestContext, delays.NextBackOff()) {
-			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, err)
+		if p.Views.Get() == view && !retry.Sleep(requestContext, delays.NextBackOff()) {
+			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, cmp.Or(err, requestContext.Err()))
 		}
 	}
 }
