@@ -88,6 +88,7 @@ def print_phase(phase: Any, rate: float) -> None:
         for name in ["servers", process["role"]] if process["role"] in SERVER_ROLES else [process["role"]]:
             totals[name].update({key: process[key] for key in ("process_cores", "packets", "socket_writes")})
     messages = Counter({name: rate["per_second"] for name, rate in phase["messages"].items() if " sent " in name})
+    print(f"{phase['record_bytes']:.0f} bytes/record")
     print("messages/s:", ", ".join(f"{name} {count:.0f}" for name, count in messages.most_common(24)))
     latency = phase["outcome_ms"]
     print(f"{phase['name']}: {rate:.0f} saves/s, outcome p50/p99/max", end=" ")

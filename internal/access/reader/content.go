@@ -187,12 +187,13 @@ func (r *Reader) decodeFile(stored *protocol.StoredFile, cached content.Base) (d
 	if !stored.UsesCached {
 		cached = content.Base{}
 	}
-	decoded.Version, decoded.SHA256, decoded.Chain = stored.Version, stored.SHA256, cached.Chain.AddParts(stored.Parts)
-	if decoded.Description == cached.Description {
-		decoded.Data = bytes.Clone(cached.Data)
-	} else {
-		decoded.Data, err = content.DecodeParts(&stored.Entry, cached.Data, stored.Parts)
+	description := content.Description{Version: stored.Version, SHA256: stored.SHA256, Chain: cached.Chain.AddParts(stored.Parts)}
+	if description == cached.Description {
+		cached.Data = bytes.Clone(cached.Data)
+		return cached, nil
 	}
+	decoded, err = content.DecodeBase(&stored.Entry, cached, stored.Parts)
+	decoded.Description = description
 	return decoded, err
 }
 

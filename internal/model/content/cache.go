@@ -62,11 +62,15 @@ type Description struct {
 type Base struct {
 	Description
 	Data []byte
+	// states are those of Data, or nil.
+	states hashStates
 }
+
+func (b Base) measureBytes() int { return cap(b.Data) + cap(b.states) + itemOverheadBytes }
 
 type cacheShard struct {
 	mutex     sync.Mutex
-	files     *simplelru.LRU[change.Hash, []byte]
+	files     *simplelru.LRU[change.Hash, Base]
 	usedBytes int
 }
 
@@ -93,8 +97,8 @@ func newCacheStorage(byteLimit int) *cacheStorage {
 	}
 	for index := range storage.shards {
 		shard := &storage.shards[index]
-		shard.files = mustConstruct(simplelru.NewLRU(math.MaxInt, func(_ change.Hash, data []byte) {
-			shard.usedBytes -= cap(data) + itemOverheadBytes
+		shard.files = mustConstruct(simplelru.NewLRU(math.MaxInt, func(_ change.Hash, evicted Base) {
+			shard.usedBytes -= evicted.measureBytes()
 		}))
 	}
 	return storage
@@ -106,11 +110,11 @@ func (s *cacheStorage) lockShard(hash change.Hash) *cacheShard {
 	return shard
 }
 
-func (s *cacheStorage) findContent(hash change.Hash) []byte {
+func (s *cacheStorage) findContent(hash change.Hash) Base {
 	shard := s.lockShard(hash)
 	defer shard.mutex.Unlock()
-	data, _ := shard.files.Get(hash)
-	return data
+	found, _ := shard.files.Get(hash)
+	return found
 }
 
 var getProcessStorage = sync.OnceValue(func() *cacheStorage { return newCacheStorage(processCacheBytes) })
@@ -146,8 +150,8 @@ func (c Cache) Clear() {
 func (c Cache) FindCached(name Name) Base {
 	if c.IsEnabled() {
 		if description, found := c.storage.names.findDescription(nameKey{c.scope, name}); found {
-			if data := c.storage.findContent(description.SHA256); data != nil {
-				return Base{description, data}
+			if base := c.storage.findContent(description.SHA256); base.Data != nil {
+				return Base{description, base.Data, base.states}
 			}
 		}
 	}
@@ -163,21 +167,20 @@ func (c Cache) FindBase(name Name) Base {
 	return base
 }
 
-// addContent returns the copy of data that it stores, or nil if data exceeds the cache.
-func (c Cache) addContent(hash change.Hash, data []byte) []byte {
-	stored := c.storage.findContent(hash)
-	if stored != nil || len(data) > c.storage.shardByteLimit {
+// addContent returns the copy of file.Data that it stores, or nil if that exceeds the cache.
+func (c Cache) addContent(file Base) []byte {
+	if stored := c.storage.findContent(file.SHA256).Data; stored != nil || len(file.Data) > c.storage.shardByteLimit {
 		return stored
 	}
-	stored = bytes.Clone(data)
-	shard := c.storage.lockShard(hash)
+	file.Data = bytes.Clone(file.Data)
+	shard := c.storage.lockShard(file.SHA256)
 	defer shard.mutex.Unlock()
-	shard.files.Remove(hash)
-	shard.files.Add(hash, stored)
-	for shard.usedBytes += cap(stored) + itemOverheadBytes; shard.usedBytes > c.storage.shardByteLimit; {
+	shard.files.Remove(file.SHA256)
+	shard.files.Add(file.SHA256, file)
+	for shard.usedBytes += file.measureBytes(); shard.usedBytes > c.storage.shardByteLimit; {
 		shard.files.RemoveOldest()
 	}
-	return stored
+	return file.Data
 }
 
 func (c Cache) addVersion(path string, description Description) {
@@ -192,7 +195,7 @@ func (c Cache) AddFile(path string, file Base) {
 	if !c.IsEnabled() || len(file.Data) > MaxDeltaFileBytes {
 		return
 	}
-	stored, key := c.addContent(file.SHA256, file.Data), nameKey{c.scope, Name{Path: path, Version: file.Version}}
+	stored, key := c.addContent(file), nameKey{c.scope, Name{Path: path, Version: file.Version}}
 	if !IsDeltaSize(len(file.Data)) {
 		c.storage.names.setDescription(key, file.Description)
 		return
@@ -200,7 +203,7 @@ func (c Cache) AddFile(path string, file Base) {
 	if c.addVersion(path, file.Description); stored == nil {
 		stored = bytes.Clone(file.Data)
 	}
-	retainedBases.retainBase(key, Base{file.Description, stored})
+	retainedBases.retainBase(key, Base{file.Description, stored, file.states})
 }
 
 // ReleaseBase reports that a save has followed one read of path at version, which may be 0.

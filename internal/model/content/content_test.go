@@ -140,9 +140,9 @@ func TestCacheEvictsToItsByteLimit(t *testing.T) {
 	entries := make([]change.Entry, 1000)
 	for index := range entries {
 		entries[index] = change.Entry{Size: fileSize, SHA256: sha256.Sum256(fmt.Append(nil, index))}
-		cache.AddFile("a", Base{Description{SHA256: entries[index].SHA256}, make([]byte, fileSize)})
+		cache.AddFile("a", Base{Description: Description{SHA256: entries[index].SHA256}, Data: make([]byte, fileSize)})
 	}
-	entries = slices.DeleteFunc(entries, func(entry change.Entry) bool { return cache.storage.findContent(entry.SHA256) == nil })
+	entries = slices.DeleteFunc(entries, func(entry change.Entry) bool { return cache.storage.findContent(entry.SHA256).Data == nil })
 	require.LessOrEqual(t, len(entries)*fileSize, byteLimit)
 	require.Greater(t, len(entries)*fileSize, byteLimit/2)
 }
@@ -247,7 +247,7 @@ func BenchmarkReadAndSave(b *testing.B) {
 				for version := uint64(1); iterations.Next(); version++ {
 					cache.FindCached(Name{Path: "file"})
 					hash := sha256.Sum256(binary.BigEndian.AppendUint64(edited[100:100], version))
-					if cache.AddFile("file", Base{Description{Version: version, SHA256: hash}, source}); isSaved {
+					if cache.AddFile("file", Base{Description: Description{Version: version, SHA256: hash}, Data: source}); isSaved {
 						cache.AppendEncoded(nil, "agent", &change.Operation{Path: "file", BaseVersion: version}, edited)
 						cache.ReleaseBase("file", version)
 					}

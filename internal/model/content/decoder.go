@@ -25,11 +25,12 @@ func ListChain(entry *change.Entry, stored []byte) ([]change.Locator, error) {
 	return parsed.chain, nil
 }
 
+// The spare capacity of a pooled buffer speeds up the last zstd block, which pays for a copy of this size.
+const maxCopiedBytes = 1 << 20
+
 // DecodeParts returns the content of entry, verified against its size and SHA-256. parts is a whole file and the
 // deltas after it. If it is empty or starts with a delta, base precedes it. The result shares no memory with the arguments.
 func DecodeParts(entry *change.Entry, base []byte, parts []Part) ([]byte, error) {
-	// The spare capacity of a pooled buffer speeds up the last zstd block, which pays for a copy of this size.
-	const maxCopiedBytes = 1 << 20
 	if len(parts) == 1 && entry.Size > maxCopiedBytes {
 		return new(ChainDecoder).decodeEntry(entry, base, parts)
 	}
@@ -37,6 +38,25 @@ func DecodeParts(entry *change.Entry, base []byte, parts []Part) ([]byte, error)
 	defer decoder.returnToPool()
 	data, err := decoder.decodeEntry(entry, base, parts)
 	return bytes.Clone(data), err
+}
+
+// DecodeBase is DecodeParts for content that a Cache may get. The result has no Description.
+func DecodeBase(entry *change.Entry, base Base, parts []Part) (decoded Base, err error) {
+	if entry.Size > maxCopiedBytes {
+		decoded.Data, err = DecodeParts(entry, base.Data, parts)
+		return decoded, err
+	}
+	decoder := chainDecoderPool.Get().(*ChainDecoder)
+	defer decoder.returnToPool()
+	decoder.data = base.Data
+	if err = decoder.ApplyParts(parts, entry.Size); err != nil {
+		return Base{}, err
+	}
+	hash, states := hashAfterPrefix(base, decoder.data)
+	if err = decoder.checkContent(entry, hash); err != nil {
+		return Base{}, err
+	}
+	return Base{Data: bytes.Clone(decoder.data), states: states}, nil
 }
 
 // ChainDecoder decodes a chain in the memory of three versions at most. A version's bytes depend only on the stored
@@ -101,10 +121,14 @@ func (d *ChainDecoder) ApplyParts(parts []Part, maxSize uint64) (err error) {
 
 // VerifyContent checks the decoded bytes against the size and SHA-256 of entry.
 func (d *ChainDecoder) VerifyContent(entry *change.Entry) error {
+	return d.checkContent(entry, sha256.Sum256(d.data))
+}
+
+func (d *ChainDecoder) checkContent(entry *change.Entry, hash change.Hash) error {
 	if uint64(len(d.data)) != entry.Size {
 		return fmt.Errorf("content has %d bytes, expected %d", len(d.data), entry.Size)
 	}
-	if hash := change.Hash(sha256.Sum256(d.data)); hash != entry.SHA256 {
+	if hash != entry.SHA256 {
 		return fmt.Errorf("content has SHA-256 %s, expected %s", hash, entry.SHA256)
 	}
 	return nil

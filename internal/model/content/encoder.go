@@ -25,7 +25,7 @@ func IsDeltaSize(size int) bool { return minDeltaFileBytes <= size && size <= Ma
 // operation, a put by writer whose path and base must be set. That form is a delta only if c holds the operation's
 // own base, and the chain in the logs stays within its limits. It keeps no reference to data, and does no I/O.
 func (c Cache) AppendEncoded(body []byte, writer string, operation *change.Operation, data []byte) ([]byte, SavedFile) {
-	operation.Size, operation.SHA256 = uint64(len(data)), sha256.Sum256(data)
+	operation.Size = uint64(len(data))
 	var stored []byte
 	var saved SavedFile
 	if c.IsEnabled() && IsDeltaSize(len(data)) {
@@ -34,12 +34,16 @@ func (c Cache) AppendEncoded(body []byte, writer string, operation *change.Opera
 			// After a conflict the writer reads the path again. Until then, or until the put applies, eviction must not make that read whole.
 			retainedBases.replaceBase(nameKey{c.scope, Name{Path: operation.Path}}, base)
 		}
+		var states hashStates
+		operation.SHA256, states = hashAfterPrefix(base, data)
 		saved = SavedFile{Path: strings.Clone(operation.Path), hash: operation.SHA256}
 		delta := encodeDelta(base.Data, data)
 		if chain := base.Chain.addDelta(len(delta)); delta != nil && !chain.exceedsLogLimit(len(data)) {
 			stored, saved.chain = delta, chain
 		}
-		c.addContent(operation.SHA256, data)
+		c.addContent(Base{Description{SHA256: operation.SHA256}, data, states})
+	} else {
+		operation.SHA256 = sha256.Sum256(data)
 	}
 	offset := len(body)
 	if stored != nil {

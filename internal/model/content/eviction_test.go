@@ -16,7 +16,7 @@ func TestBaseOfASlowEditOutlastsOtherEdits(t *testing.T) {
 	readFile := func(version uint64) []byte {
 		data := make([]byte, fileBytes)
 		_, _ = random.Read(data)
-		cache.AddFile("file", Base{Description{Version: version, SHA256: sha256.Sum256(data)}, data})
+		cache.AddFile("file", Base{Description: Description{Version: version, SHA256: sha256.Sum256(data)}, Data: data})
 		return data
 	}
 	saveEdit := func(version uint64, data []byte) change.Encoding {
@@ -38,7 +38,7 @@ func TestBaseOfAPutIsRetainedUntilItAppliesOrItsPathIsRead(t *testing.T) {
 	const fileBytes = 8 << 10
 	cache := NewCache(fileBytes / 2) // holds no content, so every hit is a retained base
 	readFile := func(version uint64) {
-		cache.AddFile("file", Base{Description{Version: version}, make([]byte, fileBytes)})
+		cache.AddFile("file", Base{Description: Description{Version: version}, Data: make([]byte, fileBytes)})
 	}
 	saveEdit := func(version uint64) SavedFile {
 		_, saved := cache.AppendEncoded(nil, "agent", &change.Operation{Path: "file", BaseVersion: version}, make([]byte, fileBytes+1))

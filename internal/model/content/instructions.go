@@ -16,6 +16,8 @@ const (
 	blockBytes = 16
 	// compareBytes is the step at which long matches are extended with bytes.Equal.
 	compareBytes = 256
+	// The search skips one block for each literalBytesPerSkip since the last match, up to maxSkippedBlocks.
+	literalBytesPerSkip, maxSkippedBlocks = 128, 3
 )
 
 // blockTable maps the hash of a block to an offset in the base. Candidates are
@@ -92,7 +94,10 @@ func appendInstructions(output, base, target []byte, maxBytes int) []byte {
 		}
 		offset := int(*table.findEntry(target[cursor:]))
 		if [blockBytes]byte(base[offset:]) != [blockBytes]byte(target[cursor:]) {
-			cursor++
+			// A run of blockBytes offsets finds any match that covers it, so a long literal is searched only in some runs.
+			if cursor++; (cursor-covered)%blockBytes == 0 {
+				cursor += min((cursor-covered)/literalBytesPerSkip, maxSkippedBlocks) * blockBytes
+			}
 			continue
 		}
 		for cursor > covered && offset > 0 && base[offset-1] == target[cursor-1] {

@@ -36,7 +36,7 @@ func RaiseRetentionLimit(processCount int) {
 }
 
 func measureRetainedBytes(key nameKey, base Base) int {
-	return cap(base.Data) + len(key.Path) + 2*itemOverheadBytes
+	return base.measureBytes() + len(key.Path) + itemOverheadBytes
 }
 
 func newRetentionList(byteLimit int) *retentionList {
