@@ -2,12 +2,16 @@ package faults
 
 import (
 	"flag"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/bench/loadgen"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -17,6 +21,9 @@ var (
 	gatewayCountFlag = flag.String("gateways", "2", "the number of gateways in BenchmarkFaultTable")
 	connectionsFlag  = flag.String("connections", loadgen.ConnectionsShared,
 		"the agents' connections in BenchmarkFaultTable: shared or per-agent")
+	clusterFlags = flag.String("cluster-flags", "",
+		"further flags of cutlog dev in BenchmarkFaultTable; --resolvers adds a row for each of the first two resolvers")
+	clientCountFlag  = flag.Int("clients", 0, "the clients that share the agents in BenchmarkFaultTable; 0 selects the default")
 	flushLatencyFlag = flag.Duration("flush-latency", 0, "every node's flush latency in BenchmarkFaultTable")
 )
 
@@ -35,7 +42,12 @@ var stopFault = fault{"stop", (*testcluster.Node).Stop, (*testcluster.Node).Star
 // BenchmarkFaultTable reports, for each fault on a new cluster, the longest wait
 // of any save that was due before the fault, during it, and after its end.
 func BenchmarkFaultTable(b *testing.B) {
-	for _, target := range targets {
+	measured := slices.Clone(targets)
+	for index := 0; index < 2 && strings.Contains(*clusterFlags, "--resolvers"); index++ {
+		selectNode := func(bed *testBed) *testcluster.Node { return bed.ListNodes(cluster.Resolver)[index] }
+		measured = append(measured, target{fmt.Sprint("resolver-", index+1), selectNode})
+	}
+	for _, target := range measured {
 		for _, fault := range append(target.listFaults(), stopFault) {
 			b.Run(target.name+"/"+fault.name, func(b *testing.B) { measureFault(b, target, fault) })
 		}
@@ -43,11 +55,12 @@ func BenchmarkFaultTable(b *testing.B) {
 }
 
 func measureFault(b *testing.B, target target, fault fault) {
-	bed := startTestBed(b, "--gateways", *gatewayCountFlag, "--flush-latency", flushLatencyFlag.String())
+	arguments := append(strings.Fields(*clusterFlags), "--gateways", *gatewayCountFlag, "--flush-latency", flushLatencyFlag.String())
+	bed := startTestBed(b, arguments...)
 	config := loadgen.NewConfig()
 	config.Client, config.OutputDirectory = bed.GetConfig(), bed.recordDirectory
 	config.Rate, config.FileSize, config.PreloadFileSize, config.Duration = *rateFlag, *fileSizeFlag, 64, time.Hour
-	config.Connections = *connectionsFlag
+	config.Connections, config.ClientCount = *connectionsFlag, *clientCountFlag
 	target.configureLoad(&config)
 	load := startBenchmark(b, config)
 	time.Sleep(warmUpDuration + healthyDuration)
