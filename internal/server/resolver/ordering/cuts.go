@@ -32,10 +32,8 @@ type cutQueue struct {
 	receivedPosition uint64
 	// resolvedPosition is takenPosition as of the start of the last TakeChanges.
 	resolvedPosition uint64
-	// recentCutSize is a decaying maximum of the positions in a cut.
-	recentCutSize uint64
-	lastProgress  time.Duration
-	err           error
+	lastProgress     time.Duration
+	err              error
 }
 
 func newCutQueue(cursor Cursor) cutQueue {
@@ -44,7 +42,6 @@ func newCutQueue(cursor Cursor) cutQueue {
 		nextNumber:       max(cursor.CutNumber, 1),
 		takenPosition:    cursor.Position,
 		receivedPosition: cursor.Position,
-		recentCutSize:    64,
 		earlyCuts:        map[uint64]*protocol.Cut{},
 	}
 }
@@ -119,7 +116,6 @@ func (m *Machine) acceptCut(now time.Duration, cut *protocol.Cut) {
 		m.observeProgress(now, state)
 	}
 	queue.nextNumber++
-	queue.recentCutSize = max(position+1-cut.FirstPosition, queue.recentCutSize-queue.recentCutSize/16)
 }
 
 // GetError returns why the committed cuts contradict Config.Cursor, or nil. The machine then makes no more progress.
