@@ -8,11 +8,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/civet-labs/cutlog/internal/model/agents"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -91,15 +89,6 @@ func (t *Table) Get(id protocol.LogID) Log {
 			return log
 		}
 		t.Load(slices.Values([]protocol.LogID{id}))
-	}
-}
-
-// Prefetch looks up logs and loads their names. Nothing depends on the results, so the cache misses overlap.
-func (t *Table) Prefetch(ids []protocol.LogID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, id := range ids {
-		prefetch.Object(unsafe.StringData(t.current[id].Agent))
 	}
 }
 

@@ -138,6 +138,7 @@ func (m *Machine) TakeChanges(now time.Duration, buffer []Change, maxBytes int) 
 		byteCount += len(header.data) + headerOverheadBytes
 		queue.takenPosition++
 		queue.lastProgress = now
+		prefetch.Slice(header.data)
 		buffer = append(
 			buffer,
 			Change{

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
-	"github.com/civet-labs/cutlog/internal/platform/prefetch"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -123,12 +122,6 @@ func (p *Parsed) Parse(data []byte, sequence uint64) {
 
 func expectsFileDelta(operation parsedOperation) bool {
 	return operation.kind == change.Delete || operation.kind == change.Put && operation.base == 0
-}
-
-// Prefetch starts to load what another processor has parsed.
-func (p *Parsed) Prefetch() {
-	prefetch.Slice(p.operations)
-	prefetch.Slice(p.modes)
 }
 
 func (p *Parsed) listDirectories() {
