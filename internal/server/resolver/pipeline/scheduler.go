@@ -6,7 +6,7 @@ import "sync"
 const maxJobCount = 3 * maxWorkerCount
 
 // scheduler shares the stages of Pipeline.blocks among equal workers. A serial stage has no goroutine of its own:
-// the worker that makes its next block available runs it, so it never waits for a wakeup (journal/resolver-pipeline.md).
+// the worker that makes its next block available runs it, so it never waits for a wakeup (journal/resolver-replay.md).
 type scheduler struct {
 	pipeline *Pipeline
 	prepare  PrepareFunc
