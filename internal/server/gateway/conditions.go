@@ -42,9 +42,17 @@ func evaluateConditions(request *http.Request, size uint64, entityTag string) in
 	return recorder.statusCode
 }
 
+// hasConditions reports whether a response may have less than the whole file. Files have no modification time.
+func hasConditions(request *http.Request) bool {
+	header := request.Header
+	return request.Method == http.MethodHead || header["Range"] != nil || header["If-Match"] != nil || header["If-None-Match"] != nil
+}
+
 // respondWithoutContent reports whether the response needs no content, and then sends it.
 func (c *call) respondWithoutContent(entry change.Entry, entityTag string) bool {
-	normalizeRange(c.request, entry.Size)
+	if normalizeRange(c.request, entry.Size); !hasConditions(c.request) {
+		return false
+	}
 	switch statusCode := evaluateConditions(c.request, entry.Size, entityTag); {
 	case statusCode == http.StatusPreconditionFailed:
 		apierror.WriteResponseWithStatus(c.writer, statusCode,

@@ -66,7 +66,13 @@ func (c *call) sendFile(entry change.Entry, data []byte) error {
 		return c.sendSharedContent(entry, entityTag)
 	}
 	c.setFileHeaders(entry, entityTag)
-	http.ServeContent(newBodyWriter(c.writer, c.request), c.request, "", time.Time{}, bytes.NewReader(data))
+	if body := newBodyWriter(c.writer, c.request); hasConditions(c.request) {
+		http.ServeContent(body, c.request, "", time.Time{}, bytes.NewReader(data))
+	} else { // http.ServeContent would copy data through a buffer
+		c.writer.Header().Set("Accept-Ranges", "bytes")
+		c.writer.Header().Set("Content-Length", strconv.Itoa(len(data)))
+		_, _ = body.Write(data) // fails only if the client is gone
+	}
 	return nil
 }
 

@@ -19,6 +19,8 @@ type requestBody struct {
 	data []byte
 	// pooled, if not nil, backs data.
 	pooled *[]byte
+	// spooledChunks are pooled, and belong to the spool until its buffer is released.
+	spooledChunks []*[]byte
 	// reservation covers data, and what is decoded from it.
 	reservation reservation
 }
@@ -37,6 +39,22 @@ func (b *requestBody) releaseData() {
 		putBuffer(b.pooled)
 	}
 	b.data, b.pooled = nil, nil
+}
+
+func (b *requestBody) releaseSpooledChunks() {
+	for _, chunk := range b.spooledChunks {
+		putBuffer(chunk)
+	}
+	b.spooledChunks = nil
+}
+
+// spoolChunk returns only the chunks of a small body to the pool, which would keep those of a large one from being collected.
+func (b *requestBody) spoolChunk(received *spool.Buffer, chunk *[]byte, byteCount int) error {
+	if byteCount == 0 || received.GetSize() >= maxPooledBytes/2 || !received.TryAppendInMemory((*chunk)[:byteCount]) {
+		return received.Append((*chunk)[:byteCount])
+	}
+	b.spooledChunks = append(b.spooledChunks, chunk)
+	return nil
 }
 
 func (b *requestBody) release() {
@@ -70,6 +88,7 @@ func (m *memory) readBody(
 	writer http.ResponseWriter, request *http.Request, maxBytes int64, source tieredBudget, memoryFactor int64,
 ) (*requestBody, error) {
 	body, received := new(requestBody), m.selectUploadSpool(request.ContentLength, maxBytes).NewBuffer()
+	defer body.releaseSpooledChunks()
 	defer received.Release()
 	err := body.receiveData(received, transport.NewTimedBody(writer, request.Body), request, maxBytes)
 	if size := received.GetSize(); err == nil && size > chunkBytes {
@@ -103,15 +122,17 @@ func (b *requestBody) receiveData(received *spool.Buffer, input io.Reader, reque
 		}
 	}
 	for {
-		chunk := make([]byte, chunkBytes)
-		byteCount, err := fillBuffer(input, chunk, received.GetSize())
+		chunk := getBuffer(chunkBytes)
+		byteCount, err := fillBuffer(input, *chunk, received.GetSize())
 		if err == nil {
 			err = change.CheckLimit(bodyLimitName, received.GetSize()+int64(byteCount), maxBytes)
 		}
 		if err == nil && received.GetSize() == 0 && byteCount < chunkBytes {
-			b.data = chunk[:byteCount]
+			b.allocateData(byteCount)
+			copy(b.data, *chunk)
+			putBuffer(chunk)
 		} else if err == nil {
-			err = received.Append(chunk[:byteCount])
+			err = b.spoolChunk(received, chunk, byteCount)
 		}
 		if err != nil || byteCount < chunkBytes {
 			return err
