@@ -37,3 +37,10 @@ So a file that the user deletes during those milliseconds, before a kill, comes 
 
 ## Result
 
+CPU-seconds for 50,000 files, with the versions alternating, while a simulation loaded the same cores:
+
+| Separate renames | Whole directories | `cp -r` and a flush |
+| --- | --- | --- |
+| 17.6, 14.6, 17.2 | 8.6, 8.5, 10.1 | 3.6 |
+
+The target was 7, or 3.5 times `cp -r`; this is 2.4 to 2.8 times. What remains is in the profile: the kernel's work for each new file is 40%, and decoding 20%.

@@ -11,7 +11,9 @@ Figures are from `scripts/bench_proxy.py` on 4 cores of a shared machine, where 
 | **A proxy always takes the log over, and nobody forwards to it** | Kept. To the sequencers it is a Go client. The coordinator needed four conditions, and no new message. |
 
 The cost: an agent that alternates between two servers pays a takeover each time, and cannot move while the sequencers are down.
-The simulator gives a sixth of its seeds a proxy, which crashes, pauses and is partitioned. The promise test sends each request to one of two proxies or a gateway.
+The simulator gives a sixth of its seeds a proxy, which crashes, pauses and is partitioned. A mutant that forwards is caught.
+One that forgets its writers survived 8 minutes of seeds, because simulated callers then move to a gateway; only the tests on real processes require a proxy to make progress.
+The promise test sends each request to one of two proxies or a gateway.
 
 ## Redaction
 

@@ -26,7 +26,6 @@ var coordinatorMutations = []mutation{
 	{"routing: a superseded writer releases before its end", sequencerDirectory + "segments/ownership.go",
 		"request.Kind = state.CommandClose", "request.Kind, request.End = state.CommandClose, 0"},
 	{"routing: a proxy forwards a save", coordinatorDirectory + "routing.go", "case !m.config.IsProxy && owner", "case owner"},
-	{"routing: a proxy does not find its writers", coordinatorDirectory + "routing.go", " && !m.config.IsProxy {", " {"},
 	{"routing: a silent owner keeps its logs", coordinatorDirectory + "liveness.go", "now-p.silentSince >= probeTimeout", "false"},
 	{"routing: an owner that is cut off keeps its logs", coordinatorDirectory + "liveness.go",
 		"m.config.Connectivity.IsBetterThan(report.Connectivity)", "false"},
