@@ -1,6 +1,6 @@
 # A client that is short of processor time
 
-**Not in the product.** Commit d47d5f4 has the code that this entry describes; the other commits that it names may not be in the history.
+**The retention of bases is [now in the product](../overloaded-group.md).** Commit d47d5f4 has the code that this entry describes; the other commits that it names may not be in the history.
 
 ## Problem
 
