@@ -62,4 +62,5 @@ In the handler, opening Pebble's iterators is 6%, and reading blocks 5%. With a 
 No single function is large. What remains is fewer reads and bytes, or batches of them through a proxy.
 
 On one machine, in 10 s that contained a rewrite of the archive, that took 23% of the indexers, half of it in writing files. The 13 KB on disk for a save are three members' copies of a 2.9 KB record, their rows, whole copies and merges.
-That was not reduced. Untried: reusing iterators, and huge pages for the heap.
+That was not reduced. A short run on one machine shows more, because its first checkpoint writes the whole tree into a directory: 11.7 KB a save, against 3.6 with `--archive none`.
+Untried: reusing iterators, and huge pages for the heap.
