@@ -105,6 +105,17 @@ The facts decide it: the lines that either side removed are dropped from all thr
 | Refuse while one exists | Every squashed export becomes one, so the nightly cycle would stop for good. |
 | **Record the position through which upstream has taken the exports** | Chosen. Exports are cumulative, so one number serves. For the others, only a file whose version is older than the export may change. |
 
+That left a wrong answer: "settled" does not mean "taken whole". Upstream squashed a later export, `gc` ran, and a late squash of the earlier one undid a revert.
+
+| Option | Verdict |
+| --- | --- |
+| Settle only an export of which nothing remains | An abandoned export never settles, so every night after `gc` conflicts. |
+| Record the paths that remain of it | A tag's name cannot hold them, and `gc` removes a change that lists them. Those files would also conflict whole, every night. |
+| **`gc` keeps the trees of the newest 32 exports** | Chosen. An import considers only that many older exports anyway, so `gc` no longer changes its result. The settlement record now matters only beyond them. The cost is at most 32 trees, and was not measured. |
+
+An interrupted import whose start was collected made each remaining file a conflict, and `--on-conflict source` then undid agents' deletions. No collection passes that start now, and the special merge is deleted.
+A retention therefore stops until the next import. An import of a directory holds nothing back, because its directory may be gone for good.
+
 Every import and revert after a `gc` first failed with `sequence_expired`, because both wait for the outcome of their agent's last change.
 
 ## A large squash

@@ -9,7 +9,7 @@ import (
 
 var exportTagPattern = lazyregexp.New(`^git-([0-9a-f]{40}|[0-9a-f]{64})-exported-([1-9]\d{0,18})(-[0-9a-z-]+)?$`)
 
-// ExportRecord says that Commit was made from the tree at Position. Its tag is at position 0, so it keeps no tree readable.
+// ExportRecord says that Commit was made from the tree at Position. Its tag is at position 0; ListRetainingTags says which trees stay.
 type ExportRecord struct {
 	Commit   string
 	Position uint64

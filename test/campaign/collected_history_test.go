@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
@@ -29,6 +31,39 @@ func startArchivedGitFixture(t *testing.T, files tree) *gitFixture {
 
 func (f *fixture) collectHistory() { f.Run("gc", "--before", fmt.Sprint(f.GetHead()), "--force") }
 
+// displaceExports records so many later exports that a collection keeps none of the earlier ones. The tree stays as it is.
+func (f *gitFixture) displaceExports() {
+	commit := strings.Repeat("f", 40)
+	for index := range protocol.RetainedExportCount {
+		f.SaveFiles("filler", tree{"filler": []string{"filler", absent}[index%2]})
+		f.putImportTag(protocol.ExportRecord{Commit: commit, Position: f.GetHead()}.FormatTagName(), 0)
+	}
+}
+
+func (f *fixture) putImportTag(name string, position uint64) {
+	require.NoError(f.T, control.NewClient(f.Connect("")).PutImportTag(testcluster.NewContext(f.T), name, position))
+}
+
+func TestLateSquashOfASettledExportUndoesNoRevertAfterACollection(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startArchivedGitFixture(t, tree{"a": text, "b": "1"})
+	position := f.SaveFiles("agent", tree{"a": text + "bad\n", "created": "bad\n"})
+	f.runCommand(0, "export . --branch first")
+	f.Run("revert", position)
+	for _, night := range []string{"second", "third"} {
+		f.SaveFiles("agent", tree{"b": night})
+		f.runCommand(0, "export . --branch "+night)
+		f.squashWithoutTrailers(night)
+		f.SaveFiles("agent", tree{"c": night})
+		f.collectHistory()
+		f.requireTreeAfterImport("", tree{"a": text, "b": night, "c": night})
+	}
+	f.squashWithoutTrailers("first")
+	f.commitEdits(tree{"a": "upstream\n" + text + "bad\n"})
+	f.collectHistory()
+	f.requireTreeAfterImport("", tree{"a": "upstream\n" + text, "b": "third", "c": "third"})
+}
+
 func TestImportTakesACollectedExportFromItsCommit(t *testing.T) {
 	text, other := generateLines("line", 20), generateLines("other", 20)
 	f := startArchivedGitFixture(t, tree{"a": text, "old": other})
@@ -40,6 +75,7 @@ func TestImportTakesACollectedExportFromItsCommit(t *testing.T) {
 	f.squashBranch("night")
 	f.Run("revert", position)
 	f.SaveFiles("agent", tree{"old": absent, "new": other})
+	f.displaceExports()
 	f.collectHistory()
 	f.commitEdits(tree{"a": "upstream\n" + text + "bad\n", "old": "upstream\n" + other})
 	expected := tree{"a": "upstream\n" + text, "new": "upstream\n" + other, "b": "1", "c": "1"}
@@ -58,6 +94,7 @@ func TestImportRefusesToUndoEditsAfterAnExportThatIsGone(t *testing.T) {
 	f.Run("revert", position)
 	f.commitEdits(tree{"b": "2"})
 	f.runCommand(0, "import .")
+	f.displaceExports()
 	f.collectHistory()
 	f.squashWithoutTrailers("first")
 	f.commitEdits(tree{"old": absent, "new": other})
@@ -73,6 +110,7 @@ func TestImportRefusesToUndoEditsAfterAnExportThatIsGone(t *testing.T) {
 	f.commitEdits(tree{"b": "4"})
 	f.runCommand(0, "import .")
 	f.SaveFiles("agent", tree{"a": text + "agent\n"})
+	f.displaceExports()
 	f.collectHistory()
 	f.commitEdits(tree{"a": "upstream\n" + text, "c": "1"})
 	f.repository = f.createClone("--depth=2")
@@ -87,6 +125,7 @@ func TestExportContinuesABranchWhosePositionsWereCollected(t *testing.T) {
 	f.Run("tag", "kept", f.SaveFiles("agent", tree{"a": "1", "c": absent}))
 	f.SaveFiles("agent", tree{"b": "2"})
 	f.SaveFiles("agent", tree{"d": "1"})
+	f.displaceExports()
 	f.collectHistory()
 	f.runCommand(0, "export . --branch night --per-tag")
 	require.Equal(t, tip, f.runGit("rev-parse", "night~2"))
@@ -94,12 +133,13 @@ func TestExportContinuesABranchWhosePositionsWereCollected(t *testing.T) {
 	f.mergeBranch("night")
 	require.Equal(t, tree{"a": "1", "b": "2", "d": "1"}, gittest.ReadTree(t, f.repository))
 
-	require.Contains(t, f.runCommand(0, "export . --branch every --every 1"), "--every made no commits before position 5")
+	oldest := fmt.Sprint(f.GetHead())
+	require.Contains(t, f.runCommand(0, "export . --branch every --every 1"), "--every made no commits before position "+oldest)
 	refusal := f.runCommand(1, "export . --branch other --at 2")
 	f.runCommand(0, "export . --branch other "+advisedFlagsPattern.FindStringSubmatch(refusal)[1])
-	f.requireRefusal(1, "revert 4", "only a change after position 5")
+	f.requireRefusal(1, "revert 4", "only a change after position "+oldest)
 	f.SaveFiles("agent", tree{"e": "1"})
-	f.runAdvisedCommands(f.requireRefusal(1, "revert --agent agent --since import", "--since 5"))
+	f.runAdvisedCommands(f.requireRefusal(1, "revert --agent agent --since import", "--since "+oldest))
 	require.Equal(t, tree{"a": "1", "b": "2", "d": "1"}, f.readStore())
 }
 
@@ -128,20 +168,22 @@ func TestDirectoryImportAfterACollectionRestoresNoDeletedFile(t *testing.T) {
 	require.Equal(t, tree{"a": "1", "c": "1", "new": "1"}, f.readStore())
 }
 
-func TestInterruptedImportEndsAfterACollection(t *testing.T) {
+// A collection can pass the position of an import only before its start is recorded, which then needs a tagged tree.
+func TestImportWhoseStartWasCollectedIsReplaced(t *testing.T) {
 	for name, replaces := range map[string]bool{"merge": false, "replacement": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startArchivedGitFixture(t, tree{"a": "1", "b": "deleted"})
-			f.commitEdits(tree{"a": "2", "b": absent})
-			require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: replaces}))
+			commit := f.commitEdits(tree{"a": "2", "b": absent})
+			f.Run("tag", "start", f.SaveFiles("agent", tree{"d": "1"}))
+			f.SaveFiles("agent", tree{"d": "2"})
 			f.SaveFiles("agent", tree{"c": "1"})
 			f.collectHistory()
+			record := protocol.ImportRecord{Commit: commit, State: protocol.ImportStarted, Writer: strings.Repeat("0", 16), IsReplace: replaces}
+			f.putImportTag(record.FormatTagName(), 2)
 			require.Contains(t, f.runCommand(1, "export . --branch night"), "run that import again")
-			if replaces {
-				f.requireRefusedImport("import .", "its changes were collected")
-				require.Equal(t, "1", f.runGit("show", fmt.Sprintf("cutlog-%d:c", f.GetHead()-2)))
-				f.SaveFiles("agent", tree{"c": "1"})
-			}
+			f.requireRefusedImport("import .", "its changes were collected")
+			require.Equal(t, "1", f.runGit("show", "cutlog-4:c"))
+			f.SaveFiles("agent", tree{"c": "1"})
 			f.requireTreeAfterImport("", tree{"a": "2", "c": "1"})
 			f.runCommand(0, "export . --branch night")
 			require.Equal(t, "c", f.runGit("diff", "--name-only", "main", "night"))
@@ -185,13 +227,57 @@ func TestExportAfterAnExactImportAtTheLastCollectedPosition(t *testing.T) {
 	require.Equal(t, tree{"a": "2", "b": "1"}, gittest.ReadTree(t, f.repository))
 }
 
-func TestResumedImportAfterACollectionUndoesNoEdit(t *testing.T) {
+// finishImportAndCollect requires that gc refuses, and succeeds after the import that it advises.
+func (f *gitFixture) finishImportAndCollect() {
+	refusal := f.runCommand(1, fmt.Sprintf("gc --before %d --force", f.GetHead()))
+	f.runAdvisedCommands(strings.Replace(refusal, "REPOSITORY", ".", 1))
+	f.collectHistory()
+}
+
+func TestCollectionKeepsTheHistoryOfAnUnfinishedImport(t *testing.T) {
+	for name, replaces := range map[string]bool{"merge": false, "replacement": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startArchivedGitFixture(t, tree{"a": "1"})
+			f.SaveFiles("agent", tree{"a": "0"})
+			start := f.SaveFiles("agent", tree{"a": "1"})
+			f.commitEdits(tree{"a": "2", "b": "added", "c": "added"})
+			require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: replaces}))
+			f.SaveFiles("agent", tree{"a": "1", "b": absent})
+			f.Run("gc", "--before", start, "--force")
+			f.finishImportAndCollect()
+			require.Equal(t, tree{"a": "1", "c": "added"}, f.readStore())
+		})
+	}
+}
+
+func TestCollectionPassesAnImportOfWhichNothingRemains(t *testing.T) {
 	f := startArchivedGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"a": "2"})
+	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository, Replace: true, Force: true}))
+	f.SaveFiles("agent", tree{"a": "2"})
+	f.finishImportAndCollect()
+	require.Equal(t, tree{"a": "2"}, f.readStore())
+}
+
+func TestRetentionWaitsForAnUnfinishedImport(t *testing.T) {
+	f := startArchivedGitFixture(t, tree{"a": "1"})
+	f.SaveFiles("agent", tree{"c": "1"})
+	f.SaveFiles("agent", tree{"c": "2"})
+	start := f.GetHead()
 	f.commitEdits(tree{"a": "2", "b": "added"})
 	require.Error(t, f.interruptImport(gitimport.Options{Source: f.repository}))
-	f.SaveFiles("agent", tree{"a": "1", "b": absent})
-	f.collectHistory()
-	refusal := f.requireRefusal(exitConflict, "import .", "the interrupted import may have saved it")
-	require.Regexp(t, "`cutlog import [^`]* --on-conflict source", refusal, "the store's side would omit the unsaved files")
-	f.requireTreeAfterImport("--on-conflict store", tree{"a": "1"})
+	f.SaveFiles("agent", tree{"b": absent})
+	f.Run("retention", "set", "1s")
+	waitForOldest := func(expected uint64) {
+		testcluster.WaitUntil(t, func() error {
+			retention, err := f.Store.GetRetention(testcluster.NewContext(t))
+			if err == nil && retention.Oldest != expected {
+				err = fmt.Errorf("the oldest position is %d, expected %d", retention.Oldest, expected)
+			}
+			return err
+		})
+	}
+	waitForOldest(start)
+	f.requireTreeAfterImport("", tree{"a": "2", "c": "2"})
+	waitForOldest(f.GetHead())
 }

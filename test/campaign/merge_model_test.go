@@ -86,8 +86,7 @@ func TestImportMergesAsUpstreamAndAgentsWrote(t *testing.T) {
 				}
 				for step := range mergeModelSteps {
 					if steps[m.random.IntN(len(steps))](); m.collects && step%20 == 19 {
-						m.applyHistory(false)
-						m.collectHistory()
+						m.tryCollection()
 					}
 				}
 				importCount.Add(int64(m.importCount))
@@ -123,6 +122,13 @@ func startMergeModel(t *testing.T, seed uint64) *mergeModel {
 	m.bases = []string{m.runGit("rev-parse", "main")}
 	m.applyHistory(false)
 	return m
+}
+
+func (m *mergeModel) tryCollection() {
+	m.applyHistory(false)
+	if output, exitCode := m.tryCommand(fmt.Sprintf("cutlog gc --before %d --force", m.GetHead())); exitCode != 0 {
+		require.Contains(m.T, output, "an unfinished import needs the history")
+	}
 }
 
 func (m *mergeModel) generateName(prefix string) string {
@@ -304,10 +310,7 @@ func (m *mergeModel) runExport() {
 	if m.reviews && (strings.Contains(output, "there is no directory") || strings.Contains(output, "not recorded as complete")) {
 		return
 	}
-	if m.collects && strings.Contains(output, "whose history was collected; run that import again") {
-		m.runImport()
-		return
-	} else if exitCode != 0 {
+	if exitCode != 0 {
 		require.Contains(m.T, output, "not recorded as complete")
 		output, exitCode = m.tryCommand("cutlog export . --branch " + branch + " " + advisedFlagsPattern.FindStringSubmatch(output)[1])
 	}

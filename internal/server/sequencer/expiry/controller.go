@@ -24,6 +24,8 @@ type Controller struct {
 	proposeView func(*state.Command, func(error)) error
 	// The time through measuredAt is in a command.
 	measuredAt time.Duration
+	// postponedUntil spares reading all tags at each tick while an unfinished import prevents a collection.
+	postponedUntil time.Duration
 }
 
 // NewController returns a controller that is idle until the view has an archive.
@@ -48,7 +50,11 @@ func (c *Controller) Tick() {
 	}
 	step := min(maxAge/stepDivisor, maxStep)
 	c.recordAge(min(step/samplesPerStep, maxSampleInterval))
-	if c.findPosition(maxAge+step) > oldest && c.State.Committed.CollectedGeneration == view.Retention.Generation {
+	if c.findPosition(maxAge+step) > oldest && c.State.Committed.CollectedGeneration == view.Retention.Generation && c.Now >= c.postponedUntil {
+		if c.State.LimitCollection(c.findPosition(maxAge)) <= oldest {
+			c.postponedUntil = c.Now + min(step, maxSampleInterval)
+			return
+		}
 		next := c.State.CloneNextView()
 		next.Retention = c.State.PlanRetention(c.findPosition(maxAge), false)
 		_ = c.proposeView(&state.Command{Kind: state.CommandSetView, View: next}, func(error) {}) // the next tick repeats it

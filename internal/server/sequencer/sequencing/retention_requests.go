@@ -16,6 +16,11 @@ func (m *Machine) StartCollection(request *protocol.CollectionRequest, done func
 		if head := m.env.State.LastPosition; request.Before > head {
 			return none, m.env.State.NewUnpublishedError(request.Before).WithPosition(head)
 		}
+		if limit := m.env.State.LimitCollection(request.Before); limit < request.Before {
+			unfinished, _ := m.env.State.FindUnfinishedImport()
+			return none, apierror.New(apierror.InvalidArgument, "before is %d, expected at most %d, because an unfinished import needs the "+
+				"history from there; to finish it, run `cutlog import REPOSITORY --ref %s`", request.Before, limit, unfinished.Commit)
+		}
 		return m.env.State.PlanRetention(request.Before, request.PurgesRestorePoints), nil
 	})
 }

@@ -14,11 +14,30 @@ import (
 // Every view has the redactions, and every read of content searches them.
 const maxRedactionCount, maxRedactionPathBytes = 4096, 512 << 10
 
+// FindUnfinishedImport returns the oldest unfinished import of a commit whose history remains. Its rerun needs that history
+// to tell its own changes from agents' later ones, so no collection passes it.
+func (s *State) FindUnfinishedImport() (_ protocol.ImportRecord, exists bool) {
+	for _, record := range protocol.ListUnfinishedCommitImports(s.ListTags()) {
+		if max(record.Position, 1) >= s.View.Retention.Oldest {
+			return record, true
+		}
+	}
+	return protocol.ImportRecord{}, false
+}
+
+// LimitCollection returns the greatest position up to before that a collection may make the oldest.
+func (s *State) LimitCollection(before uint64) uint64 {
+	if unfinished, exists := s.FindUnfinishedImport(); exists {
+		return min(before, max(unfinished.Position, 1))
+	}
+	return before
+}
+
 // PlanRetention returns the retention after a collection of the positions below before. If nothing more expires, its generation is
 // the current one. With purgesRestorePoints, no restore point may keep what that generation has removed.
 func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.Retention {
 	planned := s.View.Retention
-	oldest := max(before, planned.Oldest)
+	oldest := max(s.LimitCollection(before), planned.Oldest)
 	var tagged []uint64
 	for _, tag := range protocol.ListRetainingTags(s.ListTags()) {
 		if 0 < tag.Position && tag.Position < oldest && planned.CheckTree(tag.Position) == nil {

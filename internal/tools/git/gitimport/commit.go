@@ -63,7 +63,7 @@ func (r *importRun) importCommit(ctx context.Context) error {
 	if newest := r.lineage.Newest; newest.Commit == r.result.Commit && !r.options.Replace && len(run.unfinished.Writers) == 0 {
 		r.result.Position, r.result.IsExact = newest.Position, lineage.IsExactImport(newest)
 		r.addWarning("commit %s is imported already, so nothing was saved", r.result.Commit)
-		return nil
+		return run.recordAbandonedImports(ctx)
 	}
 	if err := run.saveCommit(ctx); err != nil || r.options.IsDryRun {
 		return err
@@ -86,8 +86,9 @@ func (c *commitImport) loadUnfinished(ctx context.Context) (err error) {
 	}
 	// An import with --replace takes over what earlier ones have left.
 	for index, attempt := range slices.Backward(c.unfinished.Writers) {
-		if attempt.IsReplace && c.unfinished.IsExpired {
-			return c.adviseReplacement(ctx, fmt.Errorf("the import with --replace that began after position %d is unfinished, "+
+		// A collection passes an import of a commit only in the moment before its start record.
+		if c.unfinished.IsExpired && (attempt.IsReplace || attempt.Commit != "" && attempt == *c.unfinished.Unfinished) {
+			return c.adviseReplacement(ctx, fmt.Errorf("the import that began after position %d is unfinished, "+
 				"and its changes were collected", attempt.Position), "--replace --force")
 		}
 		if attempt.Commit != c.result.Commit {
@@ -102,17 +103,12 @@ func (c *commitImport) loadUnfinished(ctx context.Context) (err error) {
 }
 
 // saveCommit resumes an interrupted import by planning it again from the position at which it began, and skipping the files that it saved.
-// If that position was collected, it merges into the head.
 func (c *commitImport) saveCommit(ctx context.Context) (err error) {
 	pass, replaces := &upload{base: c.head}, c.options.Replace
 	c.merger.Winner = c.options.Winner
 	if writers := c.unfinished.Writers; len(writers) > 0 && !c.options.Replace {
-		if c.unfinished.IsExpired {
-			c.merger.ExpiredAttempt = &writers[0]
-		} else {
-			pass.base, replaces = c.store.NewSnapshot(writers[0].Position), writers[0].IsReplace
-			pass.skippedPaths = c.unfinished.ListPathsWrittenAfter(writers[0].Position)
-		}
+		pass.base, replaces = c.store.NewSnapshot(writers[0].Position), writers[0].IsReplace
+		pass.skippedPaths = c.unfinished.ListPathsWrittenAfter(writers[0].Position)
 		c.options.Winner = cmp.Or(c.options.Winner, writers[len(writers)-1].Winner)
 		c.merger.Winner = cmp.Or(writers[0].Winner, c.options.Winner)
 	}
@@ -216,6 +212,16 @@ func (c *commitImport) abandonUnlessSaved(ctx context.Context, cause error) erro
 	return errors.Join(cause, c.recordAbandonment(ctx, *c.writer.attempt))
 }
 
+// recordAbandonedImports lets collections pass them.
+func (c *commitImport) recordAbandonedImports(ctx context.Context) (err error) {
+	for _, record := range c.abandoned {
+		if err == nil && !c.options.IsDryRun {
+			err = c.recordAbandonment(ctx, record)
+		}
+	}
+	return err
+}
+
 // recordCommit adds the record that completes the import last.
 func (c *commitImport) recordCommit(ctx context.Context) error {
 	if c.hasDigest {
@@ -229,10 +235,8 @@ func (c *commitImport) recordCommit(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, record := range c.abandoned {
-		if err := c.recordAbandonment(ctx, record); err != nil {
-			return err
-		}
+	if err := c.recordAbandonedImports(ctx); err != nil {
+		return err
 	}
 	// A merge begins only if nothing remains of them.
 	if err := c.recordDirectories(ctx, c.listUnfinishedDirectories()); err != nil {

@@ -60,11 +60,6 @@ func (c *commitImport) formatExport(ctx context.Context) (string, error) {
 
 func (c *commitImport) describeConflicts(ctx context.Context, conflicts []storemerge.Conflict) error {
 	refusal := &ConflictError{Conflicts: conflicts, IsUnfinished: c.writer.hasSaved || c.unfinished.IsPartial()}
-	if c.merger.ExpiredAttempt != nil {
-		refusal.remedy = fmt.Sprintf("to finish it with the source's side of these paths, which undoes any deletion or revert of them, run %s; "+
-			"--on-conflict store omits them, also those that it had yet to save", c.formatImport(c.commit.ID, " --on-conflict source"))
-		return refusal
-	}
 	if refusal.IsUnfinished {
 		refusal.remedy = fmt.Sprintf("to finish it with the store's side of each conflicting hunk, run %s; "+
 			"--on-conflict source takes the source's", c.formatImport(c.commit.ID, " --on-conflict store"))

@@ -13,7 +13,7 @@ import (
 
 // maxOlderExports bounds the recorded exports from before the last import that a merge considers, and separately
 // those that only trailers name. Each costs a read of the changed paths, and possibly a merge for each import since.
-const maxOlderExports = 32
+const maxOlderExports = protocol.RetainedExportCount
 
 // exportKey identifies the files of an export.
 type exportKey struct {

@@ -33,8 +33,6 @@ type Merger struct {
 	SourceTree string
 	// Winner, if set, resolves the conflicts. It is protocol.StoreWins or protocol.SourceWins.
 	Winner string
-	// ExpiredAttempt, if set, is an interrupted import of the commit whose changes were collected.
-	ExpiredAttempt *lineage.Attempt
 
 	store        *client.Client
 	source       gitrepo.Tree

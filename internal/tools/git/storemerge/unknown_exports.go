@@ -16,7 +16,6 @@ import (
 
 // The files of an export are unknown if it has expired, or if an earlier release made it, which left no record.
 // A change of the merge that may come from such an export, and undo a later edit, is then a conflict of the whole file.
-// The same holds for the files that an interrupted import saved, once its changes have expired.
 
 // unknownExportCheck examines the changes of one merge.
 type unknownExportCheck struct {
@@ -32,7 +31,7 @@ type unknownExportCheck struct {
 // checkUnknownExports is a resultCheck.
 func (b *Bases) checkUnknownExports(ctx context.Context, storeTree, result string, conflicts map[string]Conflict) (_ string, err error) {
 	mayLackRecords := !b.recordsExports && len(b.ancestors) > 0
-	if storeTree == result || len(b.expiredExports) == 0 && !mayLackRecords && b.merger.ExpiredAttempt == nil {
+	if storeTree == result || len(b.expiredExports) == 0 && !mayLackRecords {
 		return result, nil
 	}
 	check := unknownExportCheck{b, storeTree, result, map[string][2]gitrepo.File{}, nil, map[string]Conflict{}}
@@ -47,12 +46,6 @@ func (b *Bases) checkUnknownExports(ctx context.Context, storeTree, result strin
 	}
 	if err := check.checkExpiredExports(ctx); err != nil {
 		return "", err
-	}
-	if attempt := b.merger.ExpiredAttempt; attempt != nil {
-		reason := "the interrupted import may have saved it before an agent changed it, and that history was collected"
-		if err := check.addLaterVersions(ctx, attempt.Position, reason); err != nil {
-			return "", err
-		}
 	}
 	if mayLackRecords {
 		if err := check.checkUnrecordedExports(ctx, b.findLastImportPosition()); err != nil {
