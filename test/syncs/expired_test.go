@@ -92,6 +92,12 @@ func TestExpiredRenameKeepsADeletionInConflict(t *testing.T) {
 	require.Contains(t, f.RunIn(unsynced, exitConflict, "sync").Stderr, "has expired")
 	for _, directory := range []string{synced, unsynced} {
 		require.Contains(t, f.RunIn(directory, 0, "changes", "--json").Stdout, "renamed_in_store")
+		require.Contains(t, f.RunIn(directory, 0, "changes", "--patch").Stderr, "conflict src/a")
+		campaigntest.EditFiles(t, directory, tree{"src/kept": "2"})
+		result := f.RunIn(directory, 0, "changes", "--patch")
+		require.Contains(t, result.Stderr, "conflict src/a")
+		require.True(t, strings.HasPrefix(result.Stdout, "diff --git a/src/kept "), result.Stdout)
+		f.RunIn(directory, 0, "restore", "src/kept")
 		f.RunIn(directory, exitConflict, "save")
 		f.RunIn(directory, 0, "save", "--resolved", "src/a")
 		require.Empty(t, f.RunIn(directory, 0, "changes").Stdout)

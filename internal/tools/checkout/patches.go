@@ -26,6 +26,9 @@ func VisitPatches(
 	defer root.Close()
 	differences := func(yield func(client.Difference, error) bool) {
 		for _, edit := range edits {
+			if isRenameConflict(edit) {
+				continue
+			}
 			difference := client.Difference{Path: edit.Path}
 			if !edit.base.isAbsent() {
 				difference.Old = &client.Entry{Path: edit.Path, Version: edit.base.version, Mode: edit.base.mode}
@@ -38,11 +41,26 @@ func VisitPatches(
 			}
 		}
 	}
-	visitedCount := 0
-	return patch.VisitPatches(ctx, editReader{store, root}, differences, func(file patch.FilePatch) error {
-		visitedCount++
-		return visit(edits[visitedCount-1], file.Text)
+	remaining := edits
+	// The synced tree lacks the path of such a conflict, so its patch is empty.
+	visitRenameConflicts := func() (err error) {
+		for ; err == nil && len(remaining) > 0 && isRenameConflict(remaining[0]); remaining = remaining[1:] {
+			err = visit(remaining[0], nil)
+		}
+		return err
+	}
+	err = patch.VisitPatches(ctx, editReader{store, root}, differences, func(file patch.FilePatch) error {
+		if err := visitRenameConflicts(); err != nil {
+			return err
+		}
+		edit := remaining[0]
+		remaining = remaining[1:]
+		return visit(edit, file.Text)
 	})
+	if err != nil {
+		return err
+	}
+	return visitRenameConflicts()
 }
 
 // editReader is a patch.ContentReader for which an entry without a version is the local file.
