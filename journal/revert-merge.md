@@ -48,6 +48,9 @@ If only some files qualify, the later change may be a move of the restored text,
 Comparing only the ends of each interval between reverts missed a hunk that came back and was then edited. Each version in the file's history is now compared, hunk by hunk, at the price of one query for each file that has changed since its revert.
 A change that brings back only some lines of a hunk is the conflict `reapplied`: a line such as `}` proves too little to revert again unasked.
 
+Hunks are compared at their offsets, so a line that came back elsewhere still gave "reverted before" and exit code 0. Deleting it would guess that another agent's line is the same edit, so it is the conflict `repeated`, even with `--force`.
+Counting every removed line would refuse after any new `}`. Only a whole hunk counts, or a line that the reverted file lacked, and only while the result has it.
+
 ## Conflicts
 
 `--force` could restore whole files, as before, or only the conflicting hunks. It does the latter, because dropping a distant edit was half of the original complaint.

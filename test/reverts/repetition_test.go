@@ -330,3 +330,39 @@ func TestRevertOfTheChangeThatAppliedItAgainCounts(t *testing.T) {
 	require.Len(t, f.runWithReport(0, "revert", position).Skipped, 1)
 	f.requireText("a-B")
 }
+
+func TestRevertedLineAtAnotherOffsetIsAConflict(t *testing.T) {
+	f := startFixture(t)
+	for name, test := range map[string]struct{ reverted, repeated, unrelated string }{
+		"inserted-line":   {"ax-b-c", "a-b-cx", "a-b-C"},
+		"part-of-a-hunk":  {"axb-b-c", "a-b-cx", "a-b-cb"},
+		"replacement":     {"A-b-c", "a-b-cA", "a-b-ca"},
+		"duplicated-line": {"ab-b-c", "a-b-cb", "a-b-C"},
+	} {
+		f.runSubtest(name, func(f *fixture) {
+			f.saveText("setup", "a-b-c")
+			position := f.saveText("reverted", test.reverted)
+			f.Run("revert", position)
+			f.saveText("other", test.repeated)
+			reasons, refusal := f.requireRefusal("revert", position)
+			require.Equal(f.T, tree{"a": "repeated"}, reasons)
+			require.NotContains(f.T, refusal, "--force")
+			f.RunIn("", 0, f.listRemedies(refusal)[0]...)
+			f.RunIn("", exitConflict, "revert", position, "--force")
+			f.requireText(test.repeated)
+			f.saveText("other", test.unrelated)
+			require.Len(f.T, f.runWithReport(0, "revert", position).Skipped, 1)
+		})
+	}
+}
+
+func TestRevertRemovesALineThatTheSameAgentAddedAtAnotherOffset(t *testing.T) {
+	f := startFixture(t)
+	arguments := []string{"revert", "--agent", "reverted", "--since", f.saveText("setup", "a-b-c")}
+	f.saveText("reverted", "ax-b-c")
+	f.Run(arguments...)
+	f.saveText("reverted", "a-b-cx")
+	f.saveText("other", "A-b-cx")
+	f.Run(arguments...)
+	f.requireText("A-b-c")
+}

@@ -30,6 +30,8 @@ const (
 	ReasonUnmergeable Reason = "unmergeable"
 	// ReasonReapplied means that a later change undid only a part of an earlier revert: of one hunk, or of its files.
 	ReasonReapplied Reason = "reapplied"
+	// ReasonRepeated means that a later change added lines that an earlier revert removed, at another offset.
+	ReasonRepeated Reason = "repeated"
 	// ReasonCollision means that a path would be both a file and a directory.
 	ReasonCollision Reason = "collision"
 	// ReasonUnsavable means that the result does not decode, or that no new change may hold it.

@@ -50,6 +50,8 @@ type File struct {
 	records []record
 	// isPartlyReapplied gives ReasonReapplied.
 	isPartlyReapplied bool
+	// repeatedTexts are those that one of records removed, and that a later change added at another offset.
+	repeatedTexts []removedText
 }
 
 // IsDeletion reports whether the file is absent after the revert.
@@ -203,6 +205,9 @@ func (p *Plan) mergeFiles(ctx context.Context, files []*File) error {
 
 func (p *Plan) checkResults(ctx context.Context, files []*File) error {
 	if err := p.checkContents(ctx, files); err != nil {
+		return err
+	}
+	if err := p.findRepeatedTexts(ctx, files); err != nil {
 		return err
 	}
 	return p.findCollisions(ctx)

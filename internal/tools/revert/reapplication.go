@@ -65,6 +65,7 @@ func (p *Plan) dropFileRecords(ctx context.Context, file *File) error {
 }
 
 // findReapplication returns the most that one change has applied again of an edit that earlier undid, whatever became of it later.
+// If none has, it adds to file.repeatedTexts.
 func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record) (found filemerge.Repetition, _ error) {
 	versions, isCounted, err := p.listLaterVersions(ctx, file, earlier)
 	if err != nil || len(isCounted) == 0 {
@@ -72,6 +73,8 @@ func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record
 	}
 	var inputs []filemerge.File // earlier.after and earlier.before
 	var previous []filemerge.Repetition
+	var texts, repeatedTexts []removedText
+	var previousCounts lineCounts
 	for loaded, err := range loadContents(ctx, p.store, slices.Concat([]version{earlier.after, earlier.before, earlier.after}, versions)) {
 		if isUnreadable(err) {
 			loaded.content = append([]byte{0}, loaded.SHA256[:]...) // compared as a binary file
@@ -83,7 +86,15 @@ func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record
 			continue
 		}
 		repetitions := filemerge.FindRepeatedEdits(inputs[0], inputs[1], loaded.getFile())
-		if previous != nil {
+		counts := countLines(loaded.content)
+		if previous == nil {
+			texts = listRemovedTexts(inputs[1].Content, inputs[0].Content)
+		} else {
+			for _, text := range texts {
+				if isCounted[0] && text.isRepeatedIn(counts) && !text.isRepeatedIn(previousCounts) {
+					repeatedTexts = append(repeatedTexts, text)
+				}
+			}
 			for index, repetition := range repetitions {
 				if isCounted[0] && repetition > previous[index] {
 					found = max(found, repetition)
@@ -91,7 +102,10 @@ func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record
 			}
 			isCounted = isCounted[1:]
 		}
-		previous = repetitions
+		previous, previousCounts = repetitions, counts
+	}
+	if found == filemerge.NotRepeated {
+		file.repeatedTexts = append(file.repeatedTexts, repeatedTexts...)
 	}
 	return found, nil
 }
