@@ -84,6 +84,8 @@ That costs one listing of the differences since the oldest such export, which wa
 
 **`merge=union`.** Git's driver keeps both sides of a conflicting hunk whole, so a line that one side removed returns if the other side added a neighbour. Making such a hunk a conflict would refuse what union files exist to avoid.
 The facts decide it: the lines that either side removed are dropped from all three texts, and git unites the insertions. `sync` and rebases had the same fault, and share the function.
+The merges that test an export ignored the attribute. A squash beside upstream's own appended line then did not count as taken, and two appended lines were a conflict that neither side resolved.
+They now apply `merge=union`, and no other attribute: `-merge` would make them conflict where the lines decide.
 
 **A rename onto the other side's new path.** Git reports an add/add conflict in the new path alone, so the side that lost the path also lost the old file. The old path is now a part of the conflict.
 

@@ -35,6 +35,37 @@ func TestUnionMergeRestoresNoLineThatASideRemoved(t *testing.T) {
 	})
 }
 
+func TestUnionMergeAfterASquashHasTheLinesOfBothSides(t *testing.T) {
+	for name, test := range map[string]struct {
+		isSquashed, isReverted bool
+		earlier, expected      string
+	}{
+		"squash":                      {true, false, "", "0\nexported\nagent\nlater\n"},
+		"squash after upstream":       {true, false, "earlier\n", "0\nearlier\nexported\nagent\nlater\n"},
+		"revert of the squashed line": {true, true, "earlier\n", "0\nagent\nearlier\nlater\n"},
+		"export that is not taken":    {false, false, "", "0\nexported\nagent\nlater\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startGitFixture(t, tree{".gitattributes": "log merge=union\n", "log": "0\n"})
+			stored, upstream := "0\nexported\n", "0\n"+test.earlier
+			f.SaveFiles("agent", tree{"log": stored})
+			f.runCommand(0, "export . --branch night")
+			f.commitEdits(tree{"log": upstream, "other": "1"})
+			if test.isSquashed {
+				f.squashWithoutTrailers("night")
+				upstream += "exported\n"
+			}
+			if test.isReverted {
+				stored = "0\n"
+			}
+			f.SaveFiles("agent", tree{"log": stored + "agent\n"})
+			f.commitEdits(tree{"log": upstream + "later\n"})
+			f.runCommand(0, "import .")
+			require.Equal(t, test.expected, f.readStore()["log"])
+		})
+	}
+}
+
 func TestRenameOntoANewPathOfTheOtherSideConflictsInBothPaths(t *testing.T) {
 	text, other := generateLines("line", 20), generateLines("other", 20)
 	for name, test := range map[string]struct {

@@ -262,6 +262,7 @@ const (
 
 // listMergeEffects returns the merged tree, and the paths that it affects.
 func (m *Merger) listMergeEffects(ctx context.Context, merge treemerge.Merge) (string, map[string]mergeEffect, error) {
+	merge.UsesUnions = true
 	merged, err := m.MergeTrees(ctx, merge)
 	if err != nil {
 		return "", nil, err

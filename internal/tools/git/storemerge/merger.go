@@ -117,6 +117,11 @@ func (m *Merger) MergeSource(ctx context.Context, bases *Bases) (*Plan, error) {
 	if err := selection.addRelatedPaths(ctx, base, m.SourceTree); err != nil {
 		return nil, err
 	}
+	if len(bases.exports) > 0 {
+		if err := m.loadAttributes(ctx, bases.snapshot, paths); err != nil {
+			return nil, err
+		}
+	}
 	base, exports, err := m.applyExports(ctx, bases, base, paths, upstream)
 	if err != nil {
 		return nil, err

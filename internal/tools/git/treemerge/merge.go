@@ -45,6 +45,8 @@ type Merge struct {
 	Winner Side
 	// UsesAttributes applies the files of SetAttributes.
 	UsesAttributes bool
+	// UsesUnions applies only their merge=union.
+	UsesUnions bool
 }
 
 // Conflict is one conflict of git, such as "content" or "rename/delete", with the paths that it involves.
@@ -77,7 +79,7 @@ func (w *Workspace) MergeTrees(ctx context.Context, merge Merge) (Result, error)
 		return Result{}, err
 	}
 	result, stages, err := parseMergeOutput(output)
-	if err == nil && merge.UsesAttributes {
+	if err == nil && (merge.UsesAttributes || merge.UsesUnions) {
 		result, err = w.resolveUnions(ctx, result, stages)
 	}
 	if err != nil || len(result.Conflicts) == 0 {
