@@ -32,3 +32,5 @@ The import had four places that took an export for the whole tree of its positio
 | The store's renames before a merged export are in the merge base. | A rename outside the prefix was missed, so upstream's edit conflicted. |
 
 I found the first three by reading. The import's model found the fourth, in one of 24 seeds with both options.
+Seed 79 found a fifth. A move out of the prefix is exported as a deletion, so upstream's own deletion of that file passed for a squash, and the moved file stayed without a conflict.
+Such a deletion now counts as taken only in a commit that has all of the export's changes.

@@ -159,3 +159,22 @@ func TestImportFollowsARenameFromBeforeAMergedPrefixExport(t *testing.T) {
 	f.commitEdits(tree{"b/old": content + "upstream\n"})
 	f.requireTreeAfterImport("", tree{"a/1": "1", "b/new": content + "upstream\n"})
 }
+
+func TestUpstreamsDeletionIsNoSquashOfAMoveOutOfThePrefix(t *testing.T) {
+	for name, isSquashed := range map[string]bool{"deletion": false, "squash": true} {
+		t.Run(name, func(t *testing.T) {
+			first, second := generateLines("first", 20), generateLines("second", 20)
+			f := startGitFixture(t, tree{"old/a": first, "old/b": second, "old/kept": "1"})
+			f.SaveFiles("agent", tree{"old/a": absent, "old/b": absent, "new/a": first, "new/b": second})
+			f.runCommand(0, "export . --branch night --prefix old")
+			if isSquashed {
+				f.squashWithoutTrailers("night")
+				f.runCommand(0, "import .")
+				require.Equal(t, tree{"new/a": first, "new/b": second, "old/kept": "1"}, f.readStore())
+				return
+			}
+			f.commitEdits(tree{"old/a": absent})
+			f.requireConflicts("new/a", "old/a")
+		})
+	}
+}

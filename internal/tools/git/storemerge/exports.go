@@ -110,7 +110,7 @@ func (m *Merger) applyExports(
 		}
 		tree = cmp.Or(tree, initialBase)
 		if previousBase := base; !listed.isEnclosed && !listed.isUnverified {
-			if base, err = m.advanceBase(ctx, base, tree, upstream); err != nil {
+			if base, err = m.advanceBase(ctx, base, tree, listed.hasPrefix, upstream); err != nil {
 				return "", nil, err
 			} else if base != previousBase && !listed.hasPrefix {
 				bases.takenPosition = listed.position
@@ -190,8 +190,9 @@ func (m *Merger) addRenameSources(ctx context.Context, paths map[string]bool, ol
 	return paths, err
 }
 
-// advanceBase returns base with each file of export whose changes a commit of upstream has.
-func (m *Merger) advanceBase(ctx context.Context, base, export string, upstream *upstreamHistory) (string, error) {
+// advanceBase returns base with each file of export whose changes a commit of upstream has. If hasPrefix is set, a deletion
+// may be a move out of the prefix, so it counts only in a commit that has the whole export. Upstream may have deleted the file itself.
+func (m *Merger) advanceBase(ctx context.Context, base, export string, hasPrefix bool, upstream *upstreamHistory) (string, error) {
 	differences, err := m.ListDifferences(ctx, base, export)
 	if err != nil {
 		return "", err
@@ -224,8 +225,9 @@ func (m *Merger) advanceBase(ctx context.Context, base, export string, upstream 
 		if err != nil {
 			return "", err
 		}
+		takesDeletions := !hasPrefix || !slices.ContainsFunc(differences, func(sides [2]gitrepo.File) bool { return !hasChange(sides[1].Path) })
 		pending = slices.DeleteFunc(pending, func(file gitrepo.File) bool {
-			isContained := upstream.listWrites(file.Path)[0].commitIndex <= commitIndex && hasChange(file.Path)
+			isContained := upstream.listWrites(file.Path)[0].commitIndex <= commitIndex && hasChange(file.Path) && (file.Mode != 0 || takesDeletions)
 			if isContained {
 				isAdvanced[file.Path], upstream.baseIndexes[file.Path] = true, commitIndex
 			}
