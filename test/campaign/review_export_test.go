@@ -168,7 +168,7 @@ func TestUpstreamsDeletionIsNoSquashOfAMoveOutOfThePrefix(t *testing.T) {
 			f.SaveFiles("agent", tree{"old/a": absent, "old/b": absent, "new/a": first, "new/b": second})
 			f.runCommand(0, "export . --branch night --prefix old")
 			if isSquashed {
-				f.squashWithoutTrailers("night")
+				f.squashBranch("night")
 				f.runCommand(0, "import .")
 				require.Equal(t, tree{"new/a": first, "new/b": second, "old/kept": "1"}, f.readStore())
 				return
