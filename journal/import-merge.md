@@ -97,6 +97,10 @@ They now apply `merge=union`, and no other attribute: `-merge` would make them c
 | Check every version, in every import | Not built: a patch would stop being upstream's own, and it needs history that `gc` removes. |
 | **Check every version in memory, in the first import after the upgrade** | Chosen. It only refuses. The settlement record shows that this import has happened. |
 
+A squash after that first import still undid a revert. That import now records the exports on the clone's branches, and the next 32 read the old history of each path that they change.
+Comparing whole versions, as the first import does, would refuse whenever upstream removes a line that it added since, so these compare single edits.
+One case has no facts left: an export of the released binary that the first import's clone lacked, squashed after `gc` or together with a rename.
+
 ## Collected exports
 
 `gc` keeps no export's tree, but its commit has the same files, so an import now prefers the commit. The hard case is a squash whose branch is gone, imported from a fresh clone.
@@ -114,6 +118,8 @@ That left a wrong answer: "settled" does not mean "taken whole". Upstream squash
 | Settle only an export of which nothing remains | An abandoned export never settles, so every night after `gc` conflicts. |
 | Record the paths that remain of it | A tag's name cannot hold them, and `gc` removes a change that lists them. Those files would also conflict whole, every night. |
 | **`gc` keeps the trees of the newest 32 exports** | Chosen. An import considers only that many older exports anyway, so `gc` no longer changes its result. The settlement record now matters only beyond them. The cost is at most 32 trees, and was not measured. |
+
+An export with a reader's token has no record in the store, so a ref keeps its commit instead.
 
 An interrupted import whose start was collected made each remaining file a conflict, and `--on-conflict source` then undid agents' deletions. No collection passes that start now, and the special merge is deleted.
 A retention therefore stops until the next import. An import of a directory holds nothing back, because its directory may be gone for good.

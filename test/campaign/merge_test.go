@@ -242,6 +242,17 @@ func TestExportWithAReadersTokenIsRecordedInTheGitDirectory(t *testing.T) {
 	f.SaveFiles("agent", tree{"a": "good\n"})
 	runAsReader("import", f.repository, "--dry-run")
 	f.requireTreeAfterImport("", tree{"a": "good\n"})
+
+	// The squash of the first export comes last, after a later one has settled it and a collection has removed its tree.
+	position := f.SaveFiles("agent", tree{"created": "bad\n"})
+	runAsReader("export", f.repository, "--branch", "first")
+	f.Run("revert", position)
+	f.runCommand(0, "export . --branch second")
+	f.squashWithoutTrailers("second")
+	f.runCommand(0, "import .")
+	f.squashWithoutTrailers("first")
+	f.collectHistory()
+	f.requireConflicts("created")
 }
 
 func TestExportWarnsAboutAFileThatHostsRefuse(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
+	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
 )
 
 func TestUnionMergeRestoresNoLineThatASideRemoved(t *testing.T) {
@@ -177,4 +178,46 @@ func TestImportChecksUnrecordedExportsBeforeAMergedOne(t *testing.T) {
 	f.runGit("merge", "--no-edit", "night")
 	f.requireConflicts("reverted")
 	f.requireTreeAfterImport("--on-conflict store", tree{"reverted": text, "created": "1"})
+}
+
+func TestLateSquashOfAnUnrecordedExportUndoesNoRevert(t *testing.T) {
+	text := generateLines("line", 20)
+	original := tree{"added": text, "deleted": "0", "kept": text}
+	f := startUpgradedFixture(t, original)
+	edits := tree{"added": text + "bad\n", "deleted": absent, "created": "bad\n"}
+	position := f.SaveFiles("bad", edits)
+	f.SaveFiles("agent", tree{"kept": text + "agent\n"})
+	f.commitEdits(tree{"kept": "upstream\n" + text})
+	f.runCommand(0, "import .")
+	f.Run("revert", position)
+	f.commitEdits(tree{"kept": text, "added": "upstream\n" + text})
+	original["kept"], original["added"] = text+"agent\n", "upstream\n"+text
+	f.requireTreeAfterImport("", original)
+	edits["added"] = "upstream\n" + edits["added"]
+	f.commitEdits(edits)
+	f.requireConflicts("added", "created", "deleted")
+	f.requireTreeAfterImport("--on-conflict store", original)
+}
+
+func TestFirstImportAfterAnUpgradeRecordsTheExportsOnBranches(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startArchivedFixture(t)
+	commit := f.commitEdits(tree{"a": text})
+	f.SaveFiles("import", tree{"a": text})
+	f.putImportTag("git-"+commit, 1)
+	position := f.SaveFiles("bad", tree{"a": text + "bad\n"})
+	head, err := f.Store.GetHead(testcluster.NewContext(t))
+	require.NoError(t, err)
+	f.runGit("switch", "--create", "night")
+	f.commitEdits(tree{"a": text + "bad\n"})
+	output, exitCode := f.runShell("GIT_COMMITTER_NAME=cutlog GIT_COMMITTER_EMAIL=cutlog@localhost git commit --amend -m Export -m '" +
+		lineage.Trailers{Position: head.Position, HistoryHash: head.HistoryHash.String()}.Format() + "'")
+	require.Zero(t, exitCode, output)
+	f.runGit("switch", "main")
+	f.Run("revert", position)
+	f.commitEdits(tree{"b": "1"})
+	f.runCommand(0, "import .")
+	f.collectHistory()
+	f.squashWithoutTrailers("night")
+	f.requireTreeAfterImport("", tree{"a": text, "b": "1"})
 }

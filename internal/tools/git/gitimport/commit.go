@@ -281,6 +281,11 @@ func (c *commitImport) recordRoots(ctx context.Context) error {
 func (c *commitImport) recordSettlement(ctx context.Context) error {
 	position, isNew := uint64(0), true
 	if c.bases != nil {
+		for _, legacy := range c.bases.LegacyExports {
+			if err := c.sequencers.PutImportTag(ctx, legacy.FormatTagName(), 0); err != nil {
+				return err
+			}
+		}
 		position, isNew = c.bases.GetSettlement()
 	}
 	if !isNew {

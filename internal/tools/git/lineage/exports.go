@@ -16,7 +16,10 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 )
 
-const exportRecordDirectory = "cutlog/exports-v1"
+const (
+	exportRecordDirectory = "cutlog/exports-v1"
+	exportRefPrefix       = "refs/cutlog/exports/"
+)
 
 // Export says that Commit was made from the tree at Position. A repository may lack the commit.
 type Export struct {
@@ -53,7 +56,12 @@ func RecordExport(ctx context.Context, sequencers *control.Client, repository *g
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d-%s", trailers.Position, commit)), []byte(trailers.Format()), 0o666)
+	// No collection keeps the tree of such an export, so a ref keeps its commit after the branch is deleted.
+	name := fmt.Sprintf("%d-%s", trailers.Position, commit)
+	if _, err := repository.RunGit(ctx, "update-ref", exportRefPrefix+name, commit); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(directory, name), []byte(trailers.Format()), 0o666)
 }
 
 // ListRecordedExports returns the exports that tags and the git directory of repository record.

@@ -35,6 +35,8 @@ type ancestor struct {
 type Bases struct {
 	// HasOtherRepository means that the tree has an import which the source does not descend from.
 	HasOtherRepository bool
+	// LegacyExports are those on the repository's refs that lack a record, because an earlier release made them.
+	LegacyExports []protocol.ExportRecord
 
 	merger   *Merger
 	snapshot client.Snapshot

@@ -72,6 +72,12 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 	if err := cmp.Or(recordedErr, committedErr, unmergedErr, rewrittenErr, err); err != nil {
 		return err
 	}
+	for _, listed := range unmerged {
+		isRecorded := slices.ContainsFunc(recorded, func(other lineage.Export) bool { return other.Position == listed.Position })
+		if !b.recordsExports && !isRecorded && listed.Commit != "" && !listed.IsRewritten && !listed.HasPrefix && b.hasTree(listed.Position) {
+			b.LegacyExports = append(b.LegacyExports, protocol.ExportRecord{Commit: listed.Commit, Position: listed.Position})
+		}
+	}
 	return b.addExports(ctx, recorded, slices.Concat(merged, enclosed, unmerged, rewritten), isEnclosed)
 }
 

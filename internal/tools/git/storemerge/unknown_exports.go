@@ -31,7 +31,8 @@ type unknownExportCheck struct {
 // checkUnknownExports is a resultCheck.
 func (b *Bases) checkUnknownExports(ctx context.Context, storeTree, result string, conflicts map[string]Conflict) (_ string, err error) {
 	mayLackRecords := !b.recordsExports && len(b.ancestors) > 0
-	if storeTree == result || len(b.expiredExports) == 0 && !mayLackRecords {
+	legacyStart, legacyEnd := b.findLegacyRange()
+	if storeTree == result || len(b.expiredExports) == 0 && !mayLackRecords && legacyStart >= legacyEnd {
 		return result, nil
 	}
 	check := unknownExportCheck{b, storeTree, result, map[string][2]gitrepo.File{}, nil, map[string]Conflict{}}
@@ -49,6 +50,11 @@ func (b *Bases) checkUnknownExports(ctx context.Context, storeTree, result strin
 	}
 	if mayLackRecords {
 		if err := check.checkUnrecordedExports(ctx, b.findLastImportPosition()); err != nil {
+			return "", err
+		}
+	}
+	if legacyStart < legacyEnd {
+		if err := check.checkLegacyEdits(ctx, legacyStart, legacyEnd); err != nil {
 			return "", err
 		}
 	}
@@ -183,23 +189,32 @@ func (c unknownExportCheck) loadVersions(ctx context.Context, since uint64) (map
 	return versions, deleted, nil
 }
 
-// checkVersions adds a conflict if the merge changes the file at path back to one of versions, even in a part of a hunk.
-func (c unknownExportCheck) checkVersions(ctx context.Context, reader gitrepo.ContentReader, path string, versions []pastVersion) error {
+// readSides returns the stored file at path, and the merged one.
+func (c unknownExportCheck) readSides(reader gitrepo.ContentReader, path string) ([]filemerge.File, error) {
 	files := []gitrepo.File{c.changes[path][0], c.changes[cmp.Or(c.newPaths[path], path)][1]}
 	sides := make([]filemerge.File, len(files))
 	for index, file := range files {
 		if sides[index].Mode = file.Mode; file.Mode != 0 {
 			if err := reader.ReadContents(files[index:index+1], func(_ int, content []byte) { sides[index].Content = content }); err != nil {
-				return err
+				return nil, err
 			}
 		}
+	}
+	return sides, nil
+}
+
+// checkVersions adds a conflict if the merge changes the file at path back to one of versions, even in a part of a hunk.
+func (c unknownExportCheck) checkVersions(ctx context.Context, reader gitrepo.ContentReader, path string, versions []pastVersion) error {
+	sides, err := c.readSides(reader, path)
+	if err != nil {
+		return err
 	}
 	versions = versions[:len(versions)-1] // the last one is stored
 	var puts []client.Entry
 	for _, version := range versions {
 		if version.Version != 0 {
 			puts = append(puts, version.Entry)
-		} else if files[0].Mode != 0 && c.changes[path][1].Mode == 0 {
+		} else if sides[0].Mode != 0 && c.changes[path][1].Mode == 0 {
 			c.addRestoredVersion(path, version.position)
 		}
 	}
