@@ -80,6 +80,9 @@ Upstream renamed a directory, and a squash put an export's new file into it. Age
 No commit of upstream had the exported path, so the merge never selected it. If upstream adds a file, the paths that agents have deleted since an unmerged export are now selected too, and git reports the rename of a deleted file.
 That costs one listing of the differences since the oldest such export, which was not measured on a large store. No cheaper record names those paths.
 
+Seed 110 of the model lost a deletion of upstream's. Agents had reverted a squashed rename, so the store's differences since the last exact import did not show the old path, and the rename back to it was not found.
+The search for renames now also takes the paths that upstream has created or deleted since that import.
+
 ## Three ways to restore reverted lines
 
 **`merge=union`.** Git's driver keeps both sides of a conflicting hunk whole, so a line that one side removed returns if the other side added a neighbour. Making such a hunk a conflict would refuse what union files exist to avoid.

@@ -221,3 +221,17 @@ func TestFirstImportAfterAnUpgradeRecordsTheExportsOnBranches(t *testing.T) {
 	f.squashWithoutTrailers("night")
 	f.requireTreeAfterImport("", tree{"a": text, "b": "1"})
 }
+
+func TestImportFollowsTheRevertOfASquashedRename(t *testing.T) {
+	text := generateLines("line", 20)
+	f := startGitFixture(t, tree{"old": text})
+	position := f.SaveFiles("agent", tree{"old": absent, "new": text})
+	f.runCommand(0, "export . --branch night")
+	f.Run("revert", position)
+	f.squashBranch("night")
+	f.requireTreeAfterImport("", tree{"old": text})
+	f.commitEdits(tree{"new": text + "upstream\n"})
+	f.requireTreeAfterImport("", tree{"old": text + "upstream\n"})
+	f.commitEdits(tree{"new": absent})
+	f.requireConflicts("new", "old")
+}

@@ -195,19 +195,20 @@ func (b *Bases) ListRoots(ctx context.Context) ([]string, error) {
 	return roots, err
 }
 
-// findCommonPosition returns a position whose tree the merge base descends from, as far as the records show one.
-func (b *Bases) findCommonPosition() uint64 {
+// findCommonPosition returns a position whose tree the merge base descends from, as far as the records show one,
+// and its commit if it has one.
+func (b *Bases) findCommonPosition() (_ uint64, commit string) {
 	for index, listed := range slices.Backward(b.ancestors) {
 		if !listed.hasPrefix && (listed.record.State == protocol.ImportExact || index == 0) { // the record of a merged export is zero
-			return listed.position
+			return listed.position, listed.commit
 		} else if index == 0 {
-			return 0
+			return 0, ""
 		}
 	}
 	if len(b.exports) > 0 {
-		return b.exports[0].position
+		return b.exports[0].position, ""
 	}
-	return b.snapshot.Position()
+	return b.snapshot.Position(), ""
 }
 
 // GetMergedPosition returns the position of the newest export of the whole tree that the source descends from, or 0.

@@ -111,8 +111,8 @@ func (m *Merger) MergeSource(ctx context.Context, bases *Bases) (*Plan, error) {
 		paths[path] = true
 	}
 	selection := pathSelection{Merger: m, paths: paths, snapshot: bases.snapshot, exports: bases.exports}
-	if position := bases.findCommonPosition(); bases.hasTree(position) {
-		selection.since = position
+	if position, commit := bases.findCommonPosition(); bases.hasTree(position) {
+		selection.since, selection.sinceCommit = position, commit
 	}
 	if err := selection.addRelatedPaths(ctx, base, m.SourceTree); err != nil {
 		return nil, err

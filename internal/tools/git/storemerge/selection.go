@@ -26,6 +26,8 @@ type pathSelection struct {
 	snapshot client.Snapshot
 	// since is a position after which the store has made all its renames that the merge base lacks. 0 compares the whole trees.
 	since uint64
+	// sinceCommit, if set, is the import or the export at since.
+	sinceCommit string
 	// exports may become a part of the merge base.
 	exports []export
 }
@@ -222,6 +224,9 @@ func (s pathSelection) addCreationsAndDeletions(ctx context.Context, base string
 			isStored[file.Path] = false
 		}
 	}
+	if err := s.statUpstreamsCreationsAndDeletions(ctx, base, isStored); err != nil {
+		return err
+	}
 	for difference, err := range s.store.NewSnapshot(s.since).ListDifferences(ctx, s.snapshot.Position(), "") {
 		if err != nil {
 			return err
@@ -236,6 +241,26 @@ func (s pathSelection) addCreationsAndDeletions(ctx context.Context, base string
 		if _, isInBase := baseFiles[filePath]; isInBase != exists {
 			s.paths[filePath] = true
 		}
+	}
+	return err
+}
+
+// statUpstreamsCreationsAndDeletions sets isStored for the paths that only one of sinceCommit and base has.
+// The store's differences omit a rename that base has and the store has reverted or refused.
+func (s pathSelection) statUpstreamsCreationsAndDeletions(ctx context.Context, base string, isStored map[string]bool) error {
+	if s.sinceCommit == "" {
+		return nil
+	}
+	paths := map[string]bool{}
+	for sides, err := range s.StreamDifferences(ctx, "", "--diff-filter=AD", s.sinceCommit, base, "--") {
+		if err != nil {
+			return err
+		}
+		paths[sides[0].Path] = true
+	}
+	entries, err := s.statPaths(ctx, s.snapshot, paths)
+	for _, entry := range entries {
+		isStored[entry.Path] = entry.Version != 0
 	}
 	return err
 }
