@@ -50,7 +50,8 @@ func (c *Controller) Tick() {
 	}
 	step := min(maxAge/stepDivisor, maxStep)
 	c.recordAge(min(step/samplesPerStep, maxSampleInterval))
-	if c.findPosition(maxAge+step) > oldest && c.State.Committed.CollectedGeneration == view.Retention.Generation && c.Now >= c.postponedUntil {
+	isIdle := c.State.Committed.CollectedGeneration == view.Retention.Generation
+	if c.findPosition(maxAge+step) > oldest && isIdle && c.Now >= c.postponedUntil {
 		if c.State.LimitCollection(c.findPosition(maxAge)) <= oldest {
 			c.postponedUntil = c.Now + min(step, maxSampleInterval)
 			return

@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
 	"github.com/civet-labs/cutlog/internal/tools/pathedit"
@@ -18,11 +19,12 @@ import (
 // findLegacyRange returns the positions of a repository's last import by an earlier release and of its next import,
 // as far as their history remains. The range is empty once maxOlderExports imports have followed.
 func (b *Bases) findLegacyRange() (since, through uint64) {
-	imports := slices.DeleteFunc(slices.Clone(b.ancestors), func(listed ancestor) bool { return listed.record.Commit == "" })
-	index := slices.IndexFunc(imports, func(listed ancestor) bool {
-		_, isRecorded := b.lineage.Settlements[listed.commit]
+	legacyCount := slices.IndexFunc(b.lineage.Imports, func(record protocol.ImportRecord) bool {
+		_, isRecorded := b.lineage.Settlements[record.Commit]
 		return isRecorded
 	})
+	imports := slices.DeleteFunc(slices.Clone(b.ancestors), func(listed ancestor) bool { return listed.record.Commit == "" })
+	index := slices.IndexFunc(imports, func(listed ancestor) bool { return slices.Index(b.lineage.Imports, listed.record) >= legacyCount })
 	if index <= 0 || len(imports)-index > maxOlderExports {
 		return 0, 0
 	}
@@ -60,11 +62,13 @@ func (c unknownExportCheck) checkLegacyEdits(ctx context.Context, since, through
 // listAgentVersions returns initial, and the later versions of its path through that position, up to the first one of an import.
 func (c unknownExportCheck) listAgentVersions(ctx context.Context, initial pastVersion, through uint64) ([]pastVersion, error) {
 	versions := []pastVersion{initial}
-	for published, err := range c.merger.store.ListHistory(ctx, client.HistoryFilter{From: initial.position + 1, To: through, Path: initial.Path}) {
+	filter := client.HistoryFilter{From: initial.position + 1, To: through, Path: initial.Path}
+	for published, err := range c.merger.store.ListHistory(ctx, filter) {
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(c.lineage.Attempts, func(attempt lineage.Attempt) bool { return attempt.Commit != "" && attempt.IsWriterOf(published) }) {
+		isWriter := func(attempt lineage.Attempt) bool { return attempt.Commit != "" && attempt.IsWriterOf(published) }
+		if slices.ContainsFunc(c.lineage.Attempts, isWriter) {
 			break
 		}
 		for _, operation := range pathedit.ListEdits(published) {
