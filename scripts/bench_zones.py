@@ -31,6 +31,17 @@ RECOVERY_SECONDS, REPAIR_SECONDS, FLAP_SECONDS = 5, 120, 20
 OBSERVATION_SECONDS = 60
 
 
+def read_cpu_ticks() -> tuple[int, int]:
+    """Returns the idle and the total ticks of the cores that this process may use."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [
+        list(map(int, row[1:9]))
+        for row in map(str.split, Path("/proc/stat").read_text().splitlines())
+        if row[0] in names
+    ]
+    return sum(row[3] + row[4] for row in rows), sum(map(sum, rows))
+
+
 class Run:
     """One scenario: its load, the status over time, and its results."""
 
@@ -44,6 +55,8 @@ class Run:
         self.checks: list[Callable[[], None]] = []
         self.p99_by_time: dict[float, float] = {}
         self.baseline = (0.0, 0.0)
+        # busy_shares has the busy share of this process's cores before each status, other programs included.
+        self.busy_shares: dict[float, float] = {}
 
     def log_event(self, text: str) -> float:
         print(f"{time.time() - self.start_time:6.1f} s  {text[: self.options.line_length]}", flush=True)
@@ -53,8 +66,10 @@ class Run:
         self.results.append((is_met, text))
 
     def poll_status(self) -> None:
-        last_text = None
+        last_text, ticks = None, read_cpu_ticks()
         while not self.is_finished.wait(1):
+            (last_idle, last_total), ticks = ticks, read_cpu_ticks()
+            self.busy_shares[time.time()] = 1 - (ticks[0] - last_idle) / (ticks[1] - last_total)
             self.statuses.append((time.time(), status := self.cluster.fetch_status()))
             text = "; ".join(status["problems"]) or "clean"
             if last_text != (last_text := re.sub(r"[\d.]+", "", text)):
@@ -264,8 +279,11 @@ def run_under_load(run: Run, scenario: Callable[[Run], None]) -> None:
     report = json.loads(output)
     start_time = datetime.fromisoformat(report["start_time"]).timestamp()
     run.p99_by_time = {start_time + each["start_s"]: each["outcome_ms"]["p99"] for each in report["per_second"]}
-    slow = [f"{at - run.start_time:.0f} s: {p99:.0f}" for at, p99 in run.p99_by_time.items() if p99 >= 1000]
-    run.log_event(f"seconds with a p99 of 1,000 ms or more: {', '.join(slow) or 'none'}")
+    for at, p99 in run.p99_by_time.items():
+        if p99 >= 1000:
+            busy_share = next((share for sampled, share in run.busy_shares.items() if sampled > at + 1), 0)
+            print(f"{at - run.start_time:6.1f} s  p99 {p99:.0f} ms; the cores were {busy_share:.0%} busy")
+    run.log_event(f"the cores were {statistics.median(run.busy_shares.values()):.0%} busy at the median")
     for check in run.checks:
         check()
     text = f"of {report['offered']} saves, {report['refused']} were refused and {report['unanswered']} unanswered"

@@ -159,7 +159,7 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 	state := peer.getState()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
 	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
-	case ranked.isLocal && !ranked.isFallback && !state.isSlow(now, classPolicies[c.profile.Class].minHedgeDelay):
+	case ranked.isLocal && !ranked.isFallback && !state.isSlow(now):
 		return localTier + wait
 	case now.Before(state.slowUntil):
 		return slowTier
@@ -285,7 +285,7 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 	} else if winner.err == nil {
 		c.latency.AddSample(latency)
 		if c.dialer.Zone != "" && winner.wasConnected {
-			isLate := isPointRead && latency > classPolicies[c.profile.Class].minHedgeDelay
+			isLate := isPointRead && latency > maxLocalLatency
 			winner.link.updateState(func() { winner.link.recordTimeliness(isLate) })
 		}
 		if winner.wasConnected && isPointRead {

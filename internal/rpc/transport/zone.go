@@ -11,6 +11,9 @@ import (
 // A single one must not: every indexer has outliers (journal/zone-reads.md).
 const maxLateCount = 3
 
+// A point read is late if it is overtaken, or takes longer than maxLocalLatency. Under load, healthy indexers often exceed the hedge delay.
+const maxLocalLatency = 50 * time.Millisecond
+
 func (d *Dialer) isLocalIndexer(view *cluster.View, id cluster.NodeID) bool {
 	if d.Zone == "" {
 		return false
@@ -20,9 +23,9 @@ func (d *Dialer) isLocalIndexer(view *cluster.View, id cluster.NodeID) bool {
 }
 
 // isSlow reports whether an indexer in the caller's zone must compete with the others by its expected wait.
-// An idle indexer is tried again once its last latency has decayed to maxLatency.
-func (s *linkState) isSlow(now time.Time, maxLatency time.Duration) bool {
-	return (s.isSuspect || s.lateCount >= maxLateCount) && (now.Before(s.slowUntil) || s.getLatency(now, slowPeriod) > maxLatency)
+// An idle indexer is tried again once its last latency has decayed to maxLocalLatency.
+func (s *linkState) isSlow(now time.Time) bool {
+	return s.lateCount >= maxLateCount && (now.Before(s.slowUntil) || s.getLatency(now, slowPeriod) > maxLocalLatency)
 }
 
 func (s *linkState) recordTimeliness(isLate bool) {
