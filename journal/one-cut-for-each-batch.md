@@ -59,5 +59,16 @@ On one machine, a profile of the three roles showed little but wakeups and syste
 | The leader's wait; a standby's tails wait for a primary's report | 870 | 840 | 1,630 | 1,550 |
 | No append that carries only the commit index; a follower collects its cuts for 40 ms | 920 | 540 | 880 | 1,580 |
 
-The leader still sends the commit index at once while its own flush is pending, because a follower can then apply the cut first. That follower waits up to 40 ms only if it has the next entry already.
+The leader still sends the commit index at once while its own flush is pending, because a follower can then apply the cut first.
+My first follower collected its cuts whenever it had a later entry. That removed the very hedge that it exists for: behind a slow flush of the leader, it always has one. On a shared disk the p99 was
+84 to 188 ms against 59 to 76, and on tmpfs there was no difference. It now sends at once whatever such a message has committed.
+
+Three alternating, verified runs at 2,000 saves/s on 4 shared cores, before that fix. The costs are mostly for each batch, so at a higher rate they are less for each save.
+
+| For a save | Aggregators | Resolvers | Sequencers | Indexers | Outcome p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| µs before | 85, 88, 85 | 234, 239, 230 | 289, 299, 285 | 412, 422, 400 | 29.2, 29.2, 29.7 |
+| µs now | 78, 74, 78 | 193, 181, 190 | 231, 218, 225 | 365, 345, 357 | 27.6, 26.4, 27.6 |
+| Packets before, and now | 2.0, 1.6 | 4.1, 2.6 | 4.1, 2.6 | 3.7, 3.0 | |
+
 A resolver's tick of 10 ms instead of 5 would save one more wakeup in ten. It made two of the ordering's tests miss their times, and was dropped.

@@ -38,6 +38,8 @@ The unit costs come from profiles, and the last three rows are estimates. So a s
 
 ## Result
 
+These builds still had the prefetching that is rejected below.
+
 | Run, alternately | Before: saves/s | µs of CPU | Now: saves/s | µs of CPU |
 | --- | --- | --- | --- | --- |
 | `fleet`, 4 cores | 226,000; 211,000; 228,000 | 14.4, 15.1, 14.4 | 267,000; 316,000; 319,000 | 12.4, 10.7, 10.6 |

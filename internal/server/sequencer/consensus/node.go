@@ -85,6 +85,8 @@ type Node struct {
 	snapshotReceiver snapshotReceiver
 	outflows         map[cluster.NodeID]*outflow
 	expectsProposal  bool
+	// noticedCommit is the commit index of the last append without entries.
+	noticedCommit uint64
 }
 
 // NewNode returns a node at the start gate.
@@ -173,6 +175,9 @@ func (n *Node) handleRaftMessage(peer cluster.NodeID, encoded *protocol.RaftMess
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		n.observeLeaderContact(peer, message.GetTerm())
 		n.checkDivergence(message)
+		if message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 {
+			n.noticedCommit = message.GetCommit()
+		}
 		if message.GetType() == raftpb.MsgApp && n.log.isBacklogged() {
 			return
 		}
@@ -377,10 +382,11 @@ func (n *Node) applyEntry(entry *raftpb.Entry, transaction raftstore.Transaction
 // SetExpectsProposal lets the leader leave a new commit index to its next append or heartbeat, which saves two messages for each follower.
 func (n *Node) SetExpectsProposal(expectsProposal bool) { n.expectsProposal = expectsProposal }
 
-// HasUnappliedEntries reports whether the log continues after the applied entry.
-func (n *Node) HasUnappliedEntries() bool {
+// IsTrailing reports whether this is a follower of a busy leader that applied the same entries first:
+// it learned of their commit with a later entry, and not from a message of its own.
+func (n *Node) IsTrailing() bool {
 	last, _ := n.log.cache.LastIndex() // raft.MemoryStorage cannot fail here
-	return last > n.applied.Entry.Index
+	return n.role != raft.StateLeader && n.noticedCommit < n.applied.Entry.Index && n.applied.Entry.Index < last
 }
 
 // GetLeadership returns the last Leadership reported to the application.

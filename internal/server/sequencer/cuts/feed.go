@@ -87,8 +87,8 @@ func (f *Feed) AnnounceLeader() {
 	}
 }
 
-// FeedWatchers sends each watcher the cuts that it lacks. isTrailing means that this is a follower which has later
-// entries, so the leader has probably sent those cuts. In a cluster with standbys it then collects them for trailingInterval.
+// FeedWatchers sends each watcher the cuts that it lacks. isTrailing means that the leader has
+// sent those already. In a cluster with standbys they are then collected for trailingInterval.
 func (f *Feed) FeedWatchers(isTrailing bool) {
 	isTrailing = isTrailing && f.intervals.GetIntervals(f.State.View).HasStandbys()
 	for _, w := range f.watchers {

@@ -33,16 +33,21 @@ func newBatchHarness(t *testing.T, agentsPerShard int) *batchHarness {
 	return h
 }
 
-// requestShards requests one more record of each agent of shards, and returns the leader's last cut.
-func (h *batchHarness) requestShards(shards ...cluster.ShardID) uint64 {
-	var messages []protocol.Message
+// stepLeader requests one more record of each agent of shards, and delivers no resulting message.
+func (h *batchHarness) stepLeader(shards ...cluster.ShardID) {
 	for _, shard := range shards {
 		for index := range h.requests[shard].Tails {
 			h.requests[shard].Tails[index].Tail++
 		}
-		messages = append(messages, h.requests[shard])
+		h.leader.Step(h.now, indexerAddress, h.requests[shard])
 	}
-	h.sendToLeader(indexerAddress, messages...)
+	require.NoError(h.t, h.leader.Process(h.now))
+}
+
+// requestShards is stepLeader with those messages. It returns the leader's last cut.
+func (h *batchHarness) requestShards(shards ...cluster.ShardID) uint64 {
+	h.stepLeader(shards...)
+	h.runUntilIdle()
 	return h.leader.env.State.LastCut
 }
 
@@ -92,4 +97,32 @@ func TestTrailingFollowerSendsEveryCutInFewerMessages(t *testing.T) {
 		cutCount += len(message.Cuts)
 	}
 	require.Equal(t, 1+batchCount, cutCount)
+}
+
+func TestFollowerSendsEachCutAtOnceWhileTheLeadersFlushIsPending(t *testing.T) {
+	watcher := indexerAddress + 1
+	h := newBatchHarness(t, 6)
+	follower := h.findFollower()
+	h.sendTo(follower, watcher, &protocol.WatchCuts{Next: 1, Through: 1000})
+	takeMessages[*protocol.Cuts](h.harness, watcher)
+	h.hungDiskNode = h.leader.env.Self
+	// The followers flush cut 2, and the leader proposes cut 3 before their responses arrive.
+	h.stepLeader(1, 2)
+	appends := h.queue
+	h.queue = nil
+	for _, delivered := range appends {
+		if machine := h.machines[delivered.to.GetNode()]; machine != nil {
+			machine.Step(h.now, delivered.from, delivered.message)
+			require.NoError(t, machine.Process(h.now))
+			h.storages[machine.env.Self].CompleteFlush()
+			require.NoError(t, machine.Process(h.now))
+		}
+	}
+	h.now += round.MaxBatchInterval
+	require.EqualValues(t, 1, h.requestShards(1, 2), "the leader applies nothing")
+	var lastNumbers []uint64
+	for _, message := range takeMessages[*protocol.Cuts](h.harness, watcher) {
+		lastNumbers = append(lastNumbers, message.LastNumber)
+	}
+	require.Subset(t, lastNumbers, []uint64{2, 3})
 }
