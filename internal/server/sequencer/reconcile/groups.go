@@ -86,7 +86,9 @@ func (g *GroupReconciler) commitAcquisitions(groups []cluster.Group, group *clus
 	if group.IncomingSlots.IsEmpty() {
 		return
 	}
-	if proved, awaited := g.readProofs.partitionByProof(g.listAcquirers(*group), group.IncomingSlots); len(proved) == 0 || len(awaited) > 0 {
+	// A joining indexer serves nothing, so its proof alone moves no slot.
+	proved, awaited := g.readProofs.partitionByProof(g.listAcquirers(*group), group.IncomingSlots)
+	if len(awaited) > 0 || !slices.ContainsFunc(proved, func(id cluster.NodeID) bool { return slices.Contains(group.Members, id) }) {
 		g.commitLostSlots(groups, group)
 		return
 	}
