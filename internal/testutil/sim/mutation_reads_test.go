@@ -32,7 +32,7 @@ var readMutations = []mutation{
 		"Slots: current.slots,", "Slots: current.slots.Intersect(m.slots.assigned),"},
 	{"move: an old owner keeps its slots", feedDirectory + "slots.go", "if now < m.slots.dropTime {", "if now >= 0 {"},
 	{"move: slots move on one proof", sequencerDirectory + "reconcile/groups.go",
-		"len(proved) == 0 || len(awaited) > 0", "len(proved) == 0 && len(awaited) > 0"},
+		"len(awaited) > 0 || !slices.ContainsFunc(proved", "len(awaited) > 0 && !slices.ContainsFunc(proved"},
 	{"move: no indexer substitutes for lost resolvers", sequencerDirectory + "reconcile/controller.go",
 		"c.resolvers.reconcileSubstitutes()", ""},
 	{"move: a drain waits for a lost group", sequencerDirectory + "reconcile/groups.go", "g.redirectMoves(view.Groups); ", ""},
