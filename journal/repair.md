@@ -56,4 +56,7 @@ after a short uptime. The count is the leader's soft state, so an election forge
 | That removal gave a flapping spare a new ID in each cycle. | simulator, 5 of 100 seeds | Its delay doubles too. |
 | With six aggregators on three zones, each shard's two were in one zone. | reading | The second is taken from another zone. |
 
+In 1,500 seeds of `TestRepair`, three more failures were the simulator's own: a check that read a retired shard, and twice the expectation of a clean status while the destroyed machine's zone had no spare.
+Each of the 16 mutants fails within 170 seeds.
+
 Test clusters now repair only if they ask for it. Otherwise a test that keeps a group down would depend on the speed of its machine.

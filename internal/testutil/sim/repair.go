@@ -122,8 +122,11 @@ func injectMachineLoss(s *simulation) {
 	hasSpare := slices.ContainsFunc(s.listMembers(), func(p *process) bool { return p.role == lost.role && p.getMember().Spare })
 	if lost.role == cluster.LogServer && !hasSpare && s.scenario.archive.url != "" && len(s.newestView.Shards) > 1 {
 		s.waitForRemoval(lost, "of a shard without a spare")
-		s.waitForCleanStatus()
-		s.requireService("after the retirement of a shard")
+		// A node that was rejoining may have replaced it instead, in another zone.
+		if _, remains := s.newestView.FindShard(lost.shard); !remains {
+			s.waitForCleanStatus()
+			s.requireService("after the retirement of a shard")
+		}
 	}
 	s.addSpareFor(lost)
 	s.waitForRemoval(lost, "of a destroyed machine")
