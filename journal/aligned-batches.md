@@ -72,7 +72,7 @@ In a profile of edits, the generator's 32 µs less of encoding were offset by 22
 | The caller writes a small request itself, when the last response proves the socket's buffer empty ([patch](patches/caller-writes-request.patch)) | generator 411, 400, 408 µs against 405, 407, 410 |
 | Growing the stack at the start of a client's read | 64 µs of stack growth against 53: the growth is elsewhere |
 | Cuts at least 7 ms apart | 132 cuts a second instead of 187, and 4,507 µs against 4,575, within the noise. The leader's wait replaced it. |
-| Deleting the rule that a late acknowledgement halves the window | At twice the capacity, the longest wait was 15.4, 28.3 and 11.1 s against 12.2, 24.4 and 12.6. It stays. |
+| Deleting the rule that a late acknowledgement halves the window | At twice the capacity, and disturbed by builds, the longest wait was 15.4, 28.3 and 11.1 s against 12.2, 24.4 and 12.6. It stays. |
 
 The rule that an indexer's allowed silence grows with the wait had shown no gain, and is deleted. So are the batch interval's decline with the rate, and its reset by a full batch.
 

@@ -14,4 +14,5 @@ var roundMutations = []mutation{
 var stageMutations = []mutation{
 	{"a cut does not wait for the other shards", "server/sequencer/cuts/batch.go", "return b.missingCount == 0", "return true"},
 	{"a cut never leaves without an expected shard", "server/sequencer/cuts/pacer.go", "= round.BatchTimeout", "= time.Hour"},
+	{"log servers flush by their own uptime", "server/logserver/replica/batching.go", "b.config.ClockOffset+b.releaseAt", "b.releaseAt"},
 }
