@@ -3,9 +3,9 @@
 ## Problem
 
 A campaign save cost the servers 1,520 µs, of which storage work and encryption are 250. The goal was 1,000, with 1,200 in the agents, five times PostgreSQL's edits, and 0.1 cores when idle.
-**The servers' cost fell by about a quarter, and an idle cluster's by 38%. No goal is shown to be met, and the agents' cost did not change measurably.**
+**The servers' cost fell to about 1,050 µs, the agents' to 1,750, and an idle cluster's to 0.19 cores. So each goal is missed.**
 
-All figures are from `scripts/bench_saves.py` on 5 cores of a shared machine, whose other 27 cores were busy. Equal runs differ by 10%, and all work is slower than on a quiet machine.
+Unless stated, figures are from `scripts/bench_saves.py` on 5 cores of a shared machine, whose other 27 cores were busy. Equal runs differ by 10%, and all work is slower than on a quiet machine.
 The campaign ran at `--size 0.12`: 570 saves/s on 2 indexers, 3 log servers and 2 resolvers. **The rounds cost as much at that size as at any, so its µs are not comparable with the 1,520.**
 
 ## Where the time went
@@ -65,6 +65,20 @@ Alternating runs, each verified. 8ded3152 also has [one cut for each batch](one-
 One run of lone saves after the change had a median of 80 ms. It did not repeat; the shared disk is the likely cause.
 In a profile of edits, the generator's 32 µs less of encoding were offset by 22 more in the runtime. Its cores were less contended, so its threads spun more, and held appends need timers. I did not separate the two.
 
+### At full size
+
+Three alternating runs on 32 quiet cores, of ce48c43 and 34130a92, which includes the work on cuts and indexers. Each verified.
+
+| | ce48c43 | 34130a92 |
+| --- | --- | --- |
+| Burst: servers, µs | 1,373 to 1,563 | 1,017 to 1,070: indexers 530, log servers 295, resolvers 100, sequencers 80, aggregators 33 |
+| agents, µs | 1,800 to 1,950 | 1,720 to 1,775 |
+| outcome p50; p99, ms | 24; 40, 50, 111 | 26; **70, 85, 90** |
+| Edits at 28,000/s: servers; generator, µs | 380; 457 | 250; 397 |
+
+**The cause of the higher p99 is not established.** Only the later commit takes a checkpoint in the burst, on the disk that all nodes share. A record that misses a batch at the log servers and at the leader also loses 16 ms.
+Change 3 does not seem to be the cause: with and without it, run at once on the 5 shared cores, the p99 was 79, 87 and 129 ms against 83, 95 and 111.
+
 ## Tried, and not kept
 
 | Option | Result |
@@ -78,9 +92,9 @@ The rule that an indexer's allowed silence grows with the wait had shown no gain
 
 ## What stands in the way
 
-- **Servers.** The campaign's 27 nodes take 2.0 cores for rounds and timers, which is 420 µs of a save at 4,800/s. The rest is about 750 µs, from the difference between the two sizes. So I estimate 1,150 to 1,200 µs
-  on this machine, and 1,500 before by the same method. An interval of 16 ms should save about 140 µs, for 4 ms more; it was not run.
-- **Edits.** At 6,900/s the servers took 308 µs, of which the sequencers and aggregators are 77 and do not grow, and the generator 296. So the generator is the limit, at about 55,000/s on 16 cores by estimate.
+- **Servers.** The campaign's 27 nodes take 2.0 cores for rounds and timers, which is 420 µs of a save at 4,800/s. The rest is mostly the indexers' reads and rows.
+  An interval of 16 ms should save about 140 µs, for 4 ms more; it was not run.
+- **Edits.** At 6,900/s the servers took 308 µs, of which the sequencers and aggregators are 77 and do not grow, and the generator 296. So the generator is the limit: at its 397 µs in the full run, 16 cores carry 40,000/s.
   It hashes each file four times, twice for the checker, and no other function has more than 8%.
 - **Agents.** Hashes and compression are 750 µs. The checker's hashes must stay independent of the client's, and files that a small cache lacks are decoded whole.
 - **Idle.** The sequencers take 0.10 cores, for 330 wakeups a second each: a tick of 10 ms and Raft's heartbeats of 20 ms, which an election within 200 ms needs.
