@@ -29,6 +29,7 @@ Each row adds to the one before. 100 nodes, 3 cores, one run each.
 | a starting node's wait between polls grows with the control stride | 25.7 s | 17.5 s |
 | sequencers' handshakes take the operators' turn | 18.4 s | 16.0 s |
 
+Other tests overloaded the machine during those runs. A later pair, on quieter cores, gave no healthy cluster within 50 s before the changes, and 21.3 and 13.4 s after them.
 With 130 nodes the fourth row had no leader after 40 s, and the fifth was healthy after 61 s.
 
 **No gain:** a poll of 4 to 8 random nodes instead of 16. At 120 nodes it took 41.5 and 27.3 s, against 39.3 and 35.3 s. Dropped.

@@ -12,7 +12,7 @@ A client chose among a group's indexers by expected wait, so with three zones tw
 | A penalty of 20 ms on the other zones' expected wait | That wait is the last latency times the calls in flight, so a gateway with 50 calls leaves a healthy indexer. |
 | Three calls in a row that are overtaken or take over 20 ms; or a failure; or silence | Built first. 11 and 16% of the reads crossed. |
 | The same without silence. A client with few reads finds every overtaken indexer silent, and then left it for 2 s. | Not enough alone: 20 and 26%, in runs with a median read of 17 and 26 ms. |
-| **The same with 50 ms** | Chosen: 7.2 and 2.7%. Hedges still cover each single late read. |
+| **The same with 50 ms** | Chosen: 7.2 and 2.7%, and 0.3% with idle time on the cores. Hedges still cover each single late read. |
 
 The first two were rejected by reasoning. The others were measured on three saturated cores of a shared machine, where the median read took 9 to 26 ms, so the runs differ by more than their rules.
 The shares count every point call that reached an indexer, hedges included. A slow indexer competes by expected wait as before, so when all are slow the load still spreads. Its last latency decays, and one read in time restores it.
