@@ -36,6 +36,10 @@ The state of versioning is therefore read before each batch. Every deletion remo
 **Markers.** Deleting a marker frees its key, so a stale leader's conditional write succeeds. Keeping all markers adds 4,320 keys a day to a listing that runs every 20 s.
 `WriteMarker` already listed after its write, to delete the earlier ones. It now fails if that listing has a later marker, which costs no request.
 
+**Stalled uploads.** The contract test failed in about one run of 12 on a loaded machine: one of its first eight uploads had no response for 30 s. Each of them first writes the probe's key, and SeaweedFS 4.18 serializes concurrent conditional writes of one key with a growing backoff.
+Eight concurrent uploads to a new archive returned after 0, 2.0, 4.5, 7.8, 12.2, 18.2 or 26.8 s; once the probe's object existed, all took under 0.1 s. A mutex around the probe would cover one process only.
+An upload without progress is now repeated after 5 s, and the service refuses that try at once. The slowest of 48 then took 5.1 s. After a refused repetition, `Create` compares the object, which an earlier try may have stored.
+
 ## Wrong guesses
 
 - The mock followed AWS's documents, and so did the check of root elements. SeaweedFS answers `GetBucketLocation` with `<CreateBucketConfiguration>`, so every request without a region failed there. Only the run against the real server showed it.

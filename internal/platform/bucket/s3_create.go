@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
+	"io"
 	"net/http"
 	"strings"
 
@@ -25,36 +26,64 @@ func (s *S3) Create(ctx context.Context, key string, data []byte) error {
 		return s.convertError("create", key, err)
 	}
 	digest := md5.Sum(data)
-	entityTag, err := s.putObject(ctx, key, data, digest)
+	entityTag, tryCount, err := s.putObject(ctx, key, data, digest)
+	if tryCount > 1 && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
+		// An earlier try may have created the object.
+		return s.compareObject(ctx, key, data, err)
+	}
 	// With some kinds of encryption the ETag is no MD5.
 	if err != nil || strings.EqualFold(entityTag, hex.EncodeToString(digest[:])) || s.probeDigests(ctx) {
 		return s.convertError("create", key, err)
 	}
-	stored := make([]byte, len(data))
-	if err := s.ReadAt(ctx, key, stored, 0); err != nil || bytes.Equal(stored, data) {
-		return err
-	}
-	return s.convertError("create", key, errors.New("the service stored other bytes than were sent"))
+	return s.compareObject(ctx, key, data, errors.New("the service stored other bytes than were sent"))
 }
 
-func (s *S3) putObject(ctx context.Context, key string, data []byte, digest [md5.Size]byte) (entityTag string, err error) {
+// compareObject fails with mismatchErr unless the object at key equals data.
+func (s *S3) compareObject(ctx context.Context, key string, data []byte, mismatchErr error) error {
+	stored := make([]byte, len(data))
+	err := s.ReadAt(ctx, key, stored, 0)
+	if err == nil && bytes.Equal(stored, data) {
+		if err = s.ReadAt(ctx, key, make([]byte, 1), int64(len(data))); errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		}
+	}
+	if err == nil || errors.Is(err, io.ErrUnexpectedEOF) {
+		return s.convertError("create", key, mismatchErr)
+	}
+	return err
+}
+
+// progressReader calls recordProgress at each Read. The library seeks to the start for its second try.
+type progressReader struct {
+	io.ReadSeeker
+	recordProgress func()
+}
+
+// Read implements io.Reader.
+func (r progressReader) Read(buffer []byte) (int, error) {
+	r.recordProgress()
+	return r.ReadSeeker.Read(buffer)
+}
+
+func (s *S3) putObject(ctx context.Context, key string, data []byte, digest [md5.Size]byte) (entityTag string, tryCount int, err error) {
 	// The signature covers Content-MD5, so a second hash of data would add nothing.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	options.SetMatchETagExcept("*")
-	err = s.runRequest(ctx, len(data), func(ctx context.Context) error {
-		upload, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(data), int64(len(data)),
+	err = s.runWithStallTimeout(ctx, len(data), uploadStallTimeout, func(ctx context.Context, recordProgress func()) error {
+		tryCount++
+		upload, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, progressReader{bytes.NewReader(data), recordProgress}, int64(len(data)),
 			base64.StdEncoding.EncodeToString(digest[:]), "", options)
 		entityTag = upload.ETag
 		return err
 	})
-	return entityTag, err
+	return entityTag, tryCount, err
 }
 
 // probeConditions returns nil once the service has refused to overwrite an object.
 func (s *S3) probeConditions(ctx context.Context) error {
 	for tryCount := 0; !s.checksConditions.Load(); tryCount++ {
 		data := []byte(conditionProbeKey)
-		_, err := s.putObject(ctx, conditionProbeKey, data, md5.Sum(data))
+		_, _, err := s.putObject(ctx, conditionProbeKey, data, md5.Sum(data))
 		switch status := minio.ToErrorResponse(err).StatusCode; {
 		case status == http.StatusPreconditionFailed:
 			s.checksConditions.Store(true)
@@ -70,7 +99,7 @@ func (s *S3) probeConditions(ctx context.Context) error {
 // probeDigests reports whether the service refuses an upload that contradicts its Content-MD5. A success then confirms the bytes.
 func (s *S3) probeDigests(ctx context.Context) bool {
 	if !s.checksDigests.Load() {
-		_, err := s.putObject(ctx, digestProbeKey, []byte(digestProbeKey), md5.Sum(nil))
+		_, _, err := s.putObject(ctx, digestProbeKey, []byte(digestProbeKey), md5.Sum(nil))
 		if minio.ToErrorResponse(err).Code == "BadDigest" {
 			s.checksDigests.Store(true)
 		}

@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
@@ -155,6 +156,30 @@ func TestS3RepeatsAStalledRead(t *testing.T) {
 			f.requireObject(t)
 			f.remainingCount.Store(1)
 			requireListing(t, f, "a/", bucket.Object{Key: "a/1", Size: int64(len(objectData))})
+		})
+	}
+}
+
+func TestS3RepeatsAStalledUpload(t *testing.T) {
+	t.Parallel()
+	// stored is the object that exists when the second try arrives.
+	for name, test := range map[string]struct {
+		stored   string
+		expected error
+	}{
+		"lost request": {"", nil}, "lost response": {"data", nil},
+		"other object": {"else", fs.ErrExist}, "shorter object": {"dat", fs.ErrExist}, "longer object": {"data+", fs.ErrExist},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startFaultyS3(t, new(buckettest.S3), 0, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+			if test.stored != "" {
+				require.NoError(t, f.Create(t.Context(), "a/2", []byte(test.stored)))
+			}
+			f.remainingCount.Store(1)
+			require.ErrorIs(t, f.Create(t.Context(), "a/2", []byte("data")), test.expected)
+			requireListing(t, f, "a/2", bucket.Object{Key: "a/2", Size: int64(len(cmp.Or(test.stored, "data")))})
+			require.ErrorIs(t, f.Create(t.Context(), "a/2", []byte("data")), fs.ErrExist)
 		})
 	}
 }

@@ -22,8 +22,9 @@ const (
 	defaultTimeout = 30 * time.Second
 	// minBytesPerSecond extends the timeout of a transfer.
 	minBytesPerSecond = 256 << 10
-	// A read that receives nothing for firstStallTimeout is repeated, each time with twice the timeout.
-	firstStallTimeout = time.Second
+	// A try without progress for its stall timeout is repeated, each time with twice the timeout.
+	// That of an upload also covers the socket's send buffer and the service's flush.
+	readStallTimeout, uploadStallTimeout = time.Second, 5 * time.Second
 
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 4 * time.Second
 )
@@ -58,9 +59,14 @@ func (s *S3) runRequest(ctx context.Context, byteCount int, try func(context.Con
 	}
 }
 
-// runRead is runRequest for a try that calls recordProgress whenever it receives something.
 func (s *S3) runRead(ctx context.Context, byteCount int, try func(ctx context.Context, recordProgress func()) error) error {
-	stallTimeout := firstStallTimeout
+	return s.runWithStallTimeout(ctx, byteCount, readStallTimeout, try)
+}
+
+// runWithStallTimeout is runRequest for a try that calls recordProgress whenever it sends or receives bytes.
+func (s *S3) runWithStallTimeout(
+	ctx context.Context, byteCount int, stallTimeout time.Duration, try func(ctx context.Context, recordProgress func()) error,
+) error {
 	return s.runRequest(ctx, byteCount, func(ctx context.Context) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
