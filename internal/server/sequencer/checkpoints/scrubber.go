@@ -25,7 +25,7 @@ const (
 	passTermShift = 32
 )
 
-// scrubber finds lost objects. A check lists the archive: at the start of a term, at each hourly point and for each backup.
+// scrubber finds lost objects. A check lists the archive: at the start of a term, at each hourly point, and for each backup or retirement.
 // A pass reads every file, and leaves those that fail to the next check, since a deletion may have removed them meanwhile.
 type scrubber struct {
 	archiver *Archiver
@@ -35,6 +35,8 @@ type scrubber struct {
 	// checkedNumber is that of the last marker whose damage is in the state. backupNumber is the highest that a backup waits for.
 	checkedNumber, backupNumber uint64
 	suspects                    []checkpoint.File
+	// startedCheckCount numbers the checks. finishedCheckNumber is that of the last one whose result is in the state.
+	startedCheckCount, finishedCheckNumber uint64
 
 	pass       *readPass
 	nextPassAt time.Duration
@@ -83,6 +85,7 @@ func (s *scrubber) startCheck() {
 		s.startedID, s.pass = max(s.getNextID(), s.requestedID), nil
 	}
 	s.isChecking, s.isCheckCurrent = true, true
+	s.startedCheckCount++
 	finish := func(err error) {
 		if s.isChecking = false; err != nil {
 			s.isCheckCurrent, s.startedID = false, lastStartedID
@@ -91,6 +94,7 @@ func (s *scrubber) startCheck() {
 			return
 		}
 		s.retry, s.checkedNumber, s.checkedID = retryState{}, check.marker.Number, finishedID
+		s.finishedCheckNumber = s.startedCheckCount
 		if startsPass {
 			s.startPass(s.startedID, check.files)
 		}
@@ -197,6 +201,18 @@ func (s *scrubber) describeWait(step string) string {
 		return "a retry, because " + s.retry.failure
 	}
 	return step
+}
+
+// RequestCheck starts a check of a checkpoint that is at least the committed one, or returns nil if it cannot yet.
+// isFinished reports whether State.Damage has the result.
+func (c *Controller) RequestCheck() (isFinished func() bool) {
+	a := c.GetArchiver()
+	if a == nil || a.marked.Number < a.State.Committed.Number {
+		return nil
+	}
+	goal, isEmpty := a.scrubber.startedCheckCount+1, a.marked.Number == 0
+	a.scrubber.requestCheck()
+	return func() bool { return isEmpty || a.scrubber.finishedCheckNumber >= goal }
 }
 
 // PollScrub serves protocol.PollScrub. The goal is the ID of a pass. It waits for a rebuild, and then for another pass.

@@ -46,12 +46,16 @@ type Controller struct {
 }
 
 // NewController returns a controller without proofs. Removals use recoverer to close segments.
-func NewController(current *controller.Term, raft RaftGroup, revocations *RevocationList, recoverer *segments.Recoverer) *Controller {
+func NewController(
+	current *controller.Term, raft RaftGroup, revocations *RevocationList, recoverer *segments.Recoverer, archive ArchiveChecker,
+) *Controller {
 	c := &Controller{Term: current, raft: raft, revocations: revocations, readProofs: newReadProofs(current)}
 	c.Proposer = &ViewProposer{Term: current, raft: raft, readProofs: c.readProofs}
 	c.Verifier = &RecordVerifier{Term: current}
 	c.Planner = &RemovalPlanner{Term: current, raft: raft, recoverer: recoverer, verifier: c.Verifier}
-	c.Repairer = &Repairer{Term: current, proposer: c.Proposer, planner: c.Planner, budget: repairBudget{current, map[string]int{}}}
+	c.Repairer = &Repairer{
+		Term: current, proposer: c.Proposer, planner: c.Planner, budget: repairBudget{current, map[string]int{}}, archive: archive,
+	}
 	c.Groups = &GroupReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs}
 	c.resolvers = &resolverReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs}
 	c.Drainer = &Drainer{

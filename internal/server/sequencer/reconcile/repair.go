@@ -23,6 +23,9 @@ type Repairer struct {
 	proposer *ViewProposer
 	planner  *RemovalPlanner
 	budget   repairBudget
+	archive  ArchiveChecker
+	// archiveChecks has the results of RequestCheck for the shards that the last call of repair would have retired.
+	archiveChecks map[cluster.ShardID]func() bool
 }
 
 // move is one drain of a repair. spare is 0 if none takes over.
@@ -47,8 +50,9 @@ func (r *Repairer) repair() {
 		}
 	}
 	failed = append(failed, r.retireIdleNodes(plan)...)
-	if len(plan.moves) == 0 {
-		r.retireShard(plan, failed)
+	previousChecks := r.archiveChecks
+	if r.archiveChecks = map[cluster.ShardID]func() bool{}; len(plan.moves) == 0 {
+		r.retireShard(plan, failed, previousChecks)
 	}
 	if len(plan.moves) == 0 && !r.fillVacancy(plan) && !r.restoreZoneTolerance(plan) && !r.restoreShard(plan) {
 		return

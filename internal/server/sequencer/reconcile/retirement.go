@@ -7,9 +7,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
+// ArchiveChecker is the part of checkpoints.Controller that finds lost objects.
+type ArchiveChecker interface {
+	RequestCheck() (isFinished func() bool)
+}
+
 // retireShard removes a shard whose failed member no spare can replace, once a checkpoint has all its records.
-// The survivors rejoin as spares.
-func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node) {
+// The survivors delete the last other copies, and rejoin as spares. So it first waits for a new check of the archive's objects.
+func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node, previousChecks map[cluster.ShardID]func() bool) {
 	if !r.mayRetireShards() {
 		return
 	}
@@ -23,6 +28,13 @@ func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node) {
 		}
 		if !r.State.IsShardCovered(shard.ID) {
 			r.closeSegments(shard.ID)
+			continue
+		}
+		isChecked := previousChecks[shard.ID]
+		if isChecked == nil {
+			isChecked = r.archive.RequestCheck()
+		}
+		if r.archiveChecks[shard.ID] = isChecked; isChecked == nil || !isChecked() {
 			continue
 		}
 		plan.view.Shards = slices.DeleteFunc(plan.view.Shards, func(other cluster.Shard) bool { return other.ID == shard.ID })
