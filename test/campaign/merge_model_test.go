@@ -49,10 +49,12 @@ type mergeModel struct {
 	// collects means that the history is collected at times.
 	collects bool
 	// reviews means that exports have --per-change or --prefix.
-	reviews   bool
-	nameCount int
-	lastPath  string
-	lastLine  int
+	reviews bool
+	// mayBeUnfinished means that no import has completed since a disturbed one.
+	mayBeUnfinished bool
+	nameCount       int
+	lastPath        string
+	lastLine        int
 	// checkedPosition is the last one that applyHistory has seen, and stored is its tree.
 	checkedPosition uint64
 	stored          tree
@@ -128,6 +130,7 @@ func (m *mergeModel) tryCollection() {
 	m.applyHistory(false)
 	if output, exitCode := m.tryCommand(fmt.Sprintf("cutlog gc --before %d --force", m.GetHead())); exitCode != 0 {
 		require.Contains(m.T, output, "an unfinished import needs the history")
+		require.True(m.T, m.mayBeUnfinished, output)
 	}
 }
 
@@ -380,7 +383,7 @@ func (m *mergeModel) runImport() {
 	if m.random.IntN(3) == 0 {
 		// The next import follows a kill at once, so that its timing does not change the rest of the run.
 		if !m.runDisturbedImport() && m.random.IntN(2) == 0 {
-			m.onlyMerges = false // the import may be complete or not, so the bases are unknown
+			m.onlyMerges, m.mayBeUnfinished = false, true // the import may be complete or not, so the bases are unknown
 			return
 		}
 		isMergedByGit = false
@@ -393,6 +396,7 @@ func (m *mergeModel) runImport() {
 		require.Contains(m.T, refusal, "after the export of position", "git merges the same trees without a conflict")
 	}
 	m.requireUpstreamChanges(exemptLines)
+	m.mayBeUnfinished = false
 	m.bases = append([]string{m.runGit("rev-parse", "main")}, m.bases...)
 }
 

@@ -283,6 +283,7 @@ func TestLargeRevertSavesPutsFirstAndIsCompletedAfterAKill(t *testing.T) {
 	var kinds []client.Kind
 	for published, err := range f.Store.ListHistory(testcluster.NewContext(t), client.HistoryFilter{Agent: "revert"}) {
 		require.NoError(t, err)
+		require.Less(t, len(published.Operations), fileCount, "the puts need several changes")
 		for _, operation := range published.Operations {
 			kinds = append(kinds, operation.Kind)
 		}
