@@ -30,6 +30,12 @@ type owner struct {
 	clusterID string
 }
 
+func parseOwnerName(name string) (recorded owner, isMarker bool) {
+	_, err := fmt.Sscanf(name, ownerNameFormat, &recorded.node, &recorded.clusterID)
+	recorded.clusterID, _ = url.PathUnescape(recorded.clusterID) // a malformed ID matches no cluster
+	return recorded, err == nil
+}
+
 func (o owner) checkMatch(directory string, recorded owner) error {
 	if recorded.clusterID != o.clusterID {
 		return fmt.Errorf("data directory %s belongs to cluster %s, but the cluster file is for %s",
@@ -50,9 +56,7 @@ func ClaimDirectory(files vfs.FS, directory, clusterID string, self cluster.Node
 	}
 	ownName := fmt.Sprintf(ownerNameFormat, self, url.PathEscape(clusterID))
 	for _, name := range names {
-		var recorded owner
-		if _, err := fmt.Sscanf(name, ownerNameFormat, &recorded.node, &recorded.clusterID); err == nil && name != ownName {
-			recorded.clusterID, _ = url.PathUnescape(recorded.clusterID) // a malformed ID matches no cluster
+		if recorded, isMarker := parseOwnerName(name); isMarker && name != ownName {
 			return claimant.checkMatch(directory, recorded)
 		}
 	}

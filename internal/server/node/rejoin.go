@@ -41,11 +41,11 @@ func (p *process) rejoinCluster(ctx context.Context) error {
 
 // adoptID replaces the state file last, so that a start after a crash finds the former ID, and repeats the rejoin.
 func (p *process) adoptID(successor cluster.Node, view *cluster.View) error {
-	p.Logger.Warn("the node was replaced; it deletes its data, and rejoins", "former_id", p.Self.ID, "id", successor.ID)
 	entries, err := os.ReadDir(p.DataDirectory)
-	if err = errors.Join(err, p.checkDirectory()); err != nil {
+	if err = errors.Join(err, p.checkDirectory(), p.checkOwnerName(view)); err != nil {
 		return err
 	}
+	p.Logger.Warn("the node was replaced; it deletes its data, and rejoins", "former_id", p.Self.ID, "id", successor.ID)
 	for _, isOwnerFile := range []bool{false, true} {
 		for _, entry := range entries {
 			if name := entry.Name(); isNodeData(name) && strings.HasPrefix(name, ownerNamePrefix) == isOwnerFile {
@@ -82,13 +82,31 @@ func removeNodeData(path string) error {
 	return errors.Join(err, disk.SyncDirectory(vfs.Default, path))
 }
 
+// listOwners returns the owners that the directory's markers name.
+func (p *process) listOwners() (owners []owner) {
+	entries, _ := os.ReadDir(p.DataDirectory) // ClaimDirectory and adoptID report an error
+	for _, entry := range entries {
+		if recorded, isMarker := parseOwnerName(entry.Name()); isMarker {
+			owners = append(owners, recorded)
+		}
+	}
+	return owners
+}
+
+// checkOwnerName refuses a directory of another node or cluster, which nothing has checked if it lacks a state file.
+func (p *process) checkOwnerName(view *cluster.View) error {
+	for _, recorded := range p.listOwners() {
+		if node, _ := view.FindNode(recorded.node); node.Name != p.Self.Name || recorded.clusterID != view.ClusterID {
+			return owner{p.Self.ID, view.ClusterID}.checkMatch(p.DataDirectory, recorded)
+		}
+	}
+	return nil
+}
+
 // hasUnlistedOwner reports whether the directory belongs to a node that the view lacks, as after a rejoin and the loss of the state file.
 func (p *process) hasUnlistedOwner() bool {
-	entries, _ := os.ReadDir(p.DataDirectory) // ClaimDirectory reports an error
-	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		var recorded owner
-		_, err := fmt.Sscanf(entry.Name(), ownerNameFormat, &recorded.node, &recorded.clusterID)
+	return slices.ContainsFunc(p.listOwners(), func(recorded owner) bool {
 		_, isListed := p.Views.Get().FindNode(recorded.node)
-		return err == nil && !isListed && recorded.clusterID == p.Views.Get().ClusterID
+		return !isListed && recorded.clusterID == p.Views.Get().ClusterID
 	})
 }
