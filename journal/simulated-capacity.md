@@ -90,7 +90,8 @@ With all four changes, 99 of the first 100 such seeds pass. A smaller feed windo
 - Seed 92 reaches 88%. Its busiest indexers are saturated by the feed and the outcomes, and no writer moves. Saves that wait in a writer lose more often:
   the conflicts in an outcome rise from 0.45 to 1.4, so each position costs more bytes than when the capacity was measured.
 - Which seed misses changes with every change of a message. At 5be35d0 it was seed 90, with 87%. At 0ae13cc it is seed 37: behind one saturated indexer, the backlog drains steadily, but at 74 outcomes a second instead of 91.
-  Neither is a stall, so nothing was tuned. `TestKnownIssueOneOverloadSeedMissesItsRate` runs the current one.
+  At c7210d8 it is seed 90 again, alone among 100: with slow log servers, 170 outcomes a second at ten times a capacity of 195. The test had been deleted because seed 92 passed, which shows no fix.
+  None is a stall, so nothing was tuned. `TestKnownIssueOneOverloadSeedMissesItsRate` runs the current one.
 - Seed 31 reached 88% in the table above, and passes now. One resolver ended up with more streams than the others, and stayed about 400 ms behind: enough to shrink the writers' windows, and too little to move a stream.
 - Slow sequencers, and most single slow nodes, never limit the rate. Those seeds check only elections, starvation and recovery.
 - Slow aggregators cause no backpressure, because resolvers fetch around them. Their queues take up to 50 s to drain, and meanwhile saves took up to 250 ms.

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
@@ -31,6 +33,15 @@ func runCapacitySeeds(t *testing.T, seedCount uint64, run func(seed uint64, ledg
 }
 
 func TestOverload(t *testing.T) { runCapacitySeeds(t, *overloadSeedCount, RunOverload) }
+
+// Any change of a message gives each seed other figures, so -overload-seeds 100 may then name another seed.
+func TestKnownIssueOneOverloadSeedMissesItsRate(t *testing.T) {
+	_, err := RunOverload(90, nil)
+	if err != nil {
+		require.ErrorContains(t, err, "outcomes a second at 10 times the capacity")
+	}
+	knownissue.ExpectFailure(t, err == nil, "the rate of outcomes stays near the capacity", err)
+}
 
 func TestPauseOfAnAggregator(t *testing.T) {
 	runCapacitySeeds(t, max(*overloadSeedCount/5, 1), RunAggregatorPause)
