@@ -17,3 +17,9 @@ Nodes that repair has already replaced get successors too, which restores the nu
 
 After every original host has been replaced, the operator's cluster file lists no running node. Writing the current membership into the new host's file was rejected: a later
 bootstrap could then give the voters different initial states. The command only points the removed nodes' addresses at the current voters, and the fourth replacement in its test needs that.
+
+## A host that is in service
+
+With a mistyped NEW that was a member, the command took that host's nodes for the successors of an interrupted run. It removed the old gateway permanently, and then stalled at the sequencer.
+The corrected command added no gateway, because the old host had none left. It now refuses a NEW with a duty, unless a node of OLD has begun to leave, as in a resumed run.
+Comparing node IDs instead would miss the likeliest mistake: the previous replacement's NEW, left in a repeated command.

@@ -83,6 +83,9 @@ func (r *hostReplacement) replaceNodes(ctx context.Context) error {
 		}
 		return fmt.Errorf("the cluster has never had a host %q; `cutlog status --json` lists the hosts", r.oldHost)
 	}
+	if err := r.validateNewHost(view); err != nil {
+		return err
+	}
 	hostDirectory, err := r.writeCredentials(view)
 	if err != nil {
 		return err
@@ -113,6 +116,24 @@ func (r *hostReplacement) replaceNodes(ctx context.Context) error {
 		}
 	}
 	return printText(r.command, "replaced %s with %s\n", r.oldHost, r.newHost)
+}
+
+// validateNewHost refuses a host that is in service, whose nodes would count as successors although they replace nothing.
+// The successors of an interrupted command have a duty only after a node of oldHost has begun to leave.
+func (r *hostReplacement) validateNewHost(view *cluster.View) error {
+	if slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
+		_, isDraining := view.FindDrain(node.ID)
+		return cluster.IsSameHost(node.Host, r.oldHost) && (node.Removed || isDraining)
+	}) {
+		return nil
+	}
+	for _, node := range listHostNodes(view, r.newHost) {
+		if !node.Removed && !node.Spare && node.Role != cluster.Gateway {
+			return fmt.Errorf("%s already runs %s; name a new host, or move the nodes of %s with `cutlog node add` and `cutlog node remove`",
+				r.newHost, node.Name, r.oldHost)
+		}
+	}
+	return nil
 }
 
 // writeCredentials keeps those that exist, because the operator may have copied them.

@@ -79,3 +79,24 @@ func TestInterruptedReplacementOfAHostResumes(t *testing.T) {
 	d.run("cluster", "replace-host", "config", d.hosts[2], newHost)
 	require.Len(t, d.waitUntilHealthy().Nodes, nodeCount)
 }
+
+func TestHostInServiceIsRefusedAsAReplacement(t *testing.T) {
+	t.Parallel()
+	d, newHost := startDeployment(t), testcluster.PickLoopbackHost()
+	before := d.waitUntilHealthy()
+	result := d.invoke("", "cluster", "replace-host", "config", d.hosts[0], d.hosts[1], "--progress-timeout", "1s")
+	require.Equal(t, 1, result.ExitCode)
+	require.Contains(t, result.Stderr, d.hosts[1]+" already runs")
+	require.Len(t, d.waitUntilHealthy().Nodes, len(before.Nodes))
+
+	// A successor that has taken over a duty does not prevent the command from resuming.
+	d.invoke("", "cluster", "replace-host", "config", d.hosts[0], newHost, "--start-timeout", "1ms")
+	d.startHost(newHost)
+	d.waitUntilHealthy()
+	index := slices.IndexFunc(before.Nodes, func(node cluster.NodeStatus) bool {
+		return node.Host == d.hosts[0] && node.Role == cluster.LogServer
+	})
+	d.run("node", "remove", before.Nodes[index].Name)
+	d.run("cluster", "replace-host", "config", d.hosts[0], newHost)
+	require.Equal(t, listDuties(before, d.hosts[0]), listDuties(d.waitUntilHealthy(), newHost))
+}
