@@ -51,3 +51,7 @@ Late reads are stale, so conflicts rose from 8% to 44%, and losers read again. T
 No run on one machine had shown this, because there all nodes share the same cores, and no group is slower than another.
 
 The history resolver also saturated in the burst, and followers were up to 8.8 s behind.
+
+## After the speed work
+
+**The questions:** does the burst now hold on the same 100 servers, where is their limit, and do they carry the fleet of 50,000 agents, for which one machine has too few cores?
