@@ -46,7 +46,7 @@ No other role's machines were more than 70% busy on average. The agents' machine
 Responses to reads were 3.2 GB/s of the 4.3 that all servers sent: 17.7 KB each.
 
 **The hard case is a collapse that outlasts its cause.** The burst held 58,000 outcomes/s for 15 s. Then one group saturated, in which a member had lost half of its machine.
-Its reads became late, so clients hedged them to both other members, and nearly every copy was executed: each member received 5,600 requests a second, against 1,950 at the median indexer.
+Each member received 5,600 requests a second, against 1,950 at the median indexer. I took that for hedging; [most were real reads](overloaded-group.md).
 Late reads are stale, so conflicts rose from 8% to 44%, and losers read again. That group stayed 98% busy for 75 s after the load had fallen, while the median indexer was 63% busy.
 No run on one machine had shown this, because there all nodes share the same cores, and no group is slower than another.
 
@@ -55,3 +55,51 @@ The history resolver also saturated in the burst, and followers were up to 8.8 s
 ## After the speed work
 
 **The questions:** does the burst now hold on the same 100 servers, where is their limit, and do they carry the fleet of 50,000 agents, for which one machine has too few cores?
+
+### The campaign: commit a2218fd9
+
+The machines were new ones. The history verified after this run and the fleet's: 7.5 million changes and 21 million reads, with no save refused or unanswered.
+
+| Phase | Took | Limit | Workers done: half, 90%, last | A save: median, p99 | Indexers: computing, system calls, network, disk, stolen, waiting | Log servers: the same | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The tree | 16 s | 8.6 s | 12.7, 13.7, 14.7 s | | 11, 17, 12, 0, 3, 57 | 13, 22, 30, 1, 9, 25 | No tail. |
+| 20,000/s | 60.3 s | 60 s | 60.1, 60.1, 60.3 s | 51 ms, 176 ms | 14, 6, 22, 0, 6, 51 | 8, 7, 30, 6, 8, 41 | Slower machines: a log server lost 35% to other tenants, and a worker 59%. |
+| 60,000/s | **124 s** | 60 s | 118, 123, 124 s | 0.38 s, **46 s** | 22, 12, 37, 0, 13, 16 | 14, 12, 43, 2, 12, 17 | Every worker waited for indexers that had lost 23% of their machines, and had no slack. |
+| 20,000/s again | **66 s** | 60 s | 63, 65, 66 s | 96 ms, **46 s** | 18, 8, 27, 0, 7, 40 | 11, 7, 35, 4, 4, 39 | Their backlog. |
+
+**The burst still does not fit on 100 servers, and most of the gain on loopback did not transfer.**
+
+| For each save | Loopback: before, after | 100 servers at 20,000/s | 100 servers in the burst |
+| --- | --- | --- | --- |
+| cutlog's processor time, ms | 1.49, 1.05 | 1.82, 1.84 | 1.26, 1.17 |
+| with the network's | | 4.05, 4.22 | 2.64, 2.56 |
+| packets | 28, 22 | 26, 26 | 27, 25 |
+| bytes that the servers send, KB | 42, 41 | 62, 61 | 86, 54 |
+
+The loopback figures are medians of three alternating runs of 8% of the load, at ce48c43 and 34130a92. There, much of the gain came from the fixed traffic of cuts and tails, which a large cluster already divided among many saves.
+The median save also did not fall from 47 ms, although the simulator's did, from 26.5 to 21.1: a durable record still waits 17 ms for its cut. The simulator's network and processors take no variable time.
+
+What did improve is the overload. The burst applied 35,600 saves/s instead of 32,200, the minute after it 21,000 instead of 17,100, and followers' p99 fell from 5.8 s to 1.25 s.
+The model in [overloaded-group.md](overloaded-group.md) predicted a recovery in 4 s. It took over 60, perhaps because several groups were saturated, not one.
+
+**What stands in the way is packets, not bytes or computing.** Reads sent half the bytes (1.7 GB/s instead of 3.2), and the indexers' share for the network did not fall: 35% before, 37% after.
+Of a save's 2.56 ms in the burst, 0.73 are computing, and 1.83 are system calls and the network for 25 packets, where 11.4 are needed. The servers are thus 2.6 times above the limit.
+Each agent has its own connections, so nearly every request and response travels alone, with TCP's acknowledgements. Only sharing connections batches them. **The campaign through proxies was not run at this size, and is the next measurement.**
+The second obstacle is that slots are divided equally, so the slowest group sets the rate of all: the median indexer was 83% busy, and the busiest 99%.
+
+### The fleet, on the same cluster
+
+`bench --profile fleet` for 70 s: 50,000 HTTP agents behind 36 proxies, one on each of the agents' machines, on 10 million further files, which loaded in 64 s. One indexer was killed at second 14, and stayed down.
+
+| | Seconds 5 to 12: median, p99 of a second | Whole run: median, p99 |
+| --- | --- | --- |
+| Save, at 20,000/s | 55 ms, 123 to 197 ms | 53 ms, **967 ms**; the target is 250 |
+| Receipt | 8 ms, 49 to 82 ms | 8 ms, 95 ms |
+| Listing, at 4,000/s | 18 to 49 ms, 78 to 475 ms | **0.8 s, 14 s** |
+| Diff, at 200/s | 43 to 156 ms, 147 to 557 ms | **27 s, 56 s** |
+| Search, at 20/s | | **58 of 1,447 finished** within 30 s after the load |
+
+The rate held, and receipts no longer wait behind bulk work. But the dead indexer's two peers were 95% busy, and their point reads waited 0.3 s and their bulk calls 3.4 s, on average.
+Every listing and diff needs every group: indexers received 69,000 requests a second for listings, against 40,000 for reads. Rows that are keyed by the directory would remove most of those.
+Searches failed from the first second, before the fault. The tree was new, so presumably each waited for its files to be indexed; that was not profiled.
+While the tree loaded, one checkpoint waited over 85 s for a resolver's upload.
