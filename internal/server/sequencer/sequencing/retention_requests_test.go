@@ -69,6 +69,11 @@ func TestOnlyTheNewestImportOfEachRepositoryIsRetained(t *testing.T) {
 		require.NoError(t, h.submit((*Machine).PutImportTag, protocol.ControlRequest{Name: name, Position: position}))
 	}
 	require.NoError(t, h.submit((*Machine).PutTag, protocol.ControlRequest{Name: "user", Position: 11}))
+
+	_, err := callLeader(h, (*Machine).StartCollection, protocol.CollectionRequest{Before: 15})
+	require.ErrorContains(t, err, "expected at most 9, because an unfinished import")
+	unfinished := protocol.ImportRecord{Commit: formatCommit("5"), State: protocol.ImportStarted, Position: 9}
+	require.NoError(t, h.submit((*Machine).PutImportTag, protocol.ControlRequest{Name: unfinished.FormatRollbackTagName()}))
 	require.Equal(t, []uint64{4, 8, 11}, h.startCollection(15).Tagged)
 
 	// The import at position 2 becomes the newest without a root record, but its tree is gone.
