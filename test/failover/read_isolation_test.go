@@ -77,7 +77,8 @@ func TestLargeLoserNamesEveryWinner(t *testing.T) {
 // An indexer holds a shared budget during a fetch, so it must not wait for a shard that is down.
 func TestReadsOfADeadShardDelayNoOthers(t *testing.T) {
 	t.Parallel()
-	c := testcluster.Start(t, "--sequencers", "1")
+	// The first checkpoint starts with the first save, and the indexer would read the file from it.
+	c := testcluster.StartWithoutArchive(t, "--sequencers", "1")
 	data := make([]byte, 17<<20)                  // too large for an indexer to store
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // it never fails
 	at := protocol.PositionSelector{Position: saveOperations(t, c.Dial(), "a", client.Put("file", data, client.Base{})).Position}
