@@ -50,6 +50,8 @@ func TestRestoreDiscardsARemovalThatLaterCopiesHaveSaved(t *testing.T) {
 			require.True(t, isNamed, "a copy has seen commits that the restore discards")
 			for _, member := range c.Nodes {
 				failovertest.WaitForResponse(t, http.MethodGet, "http://"+member.Address+"/readyz", "", http.StatusOK, "")
+			}
+			for _, member := range c.Nodes { // a sequencer is ready only while a majority runs
 				member.Stop()
 			}
 			c.Resume() // which starts the members of the saved views
