@@ -56,3 +56,11 @@ A collection rewrites the oldest tree and purges every log server, so the leader
 
 Each reported a saved change as one that never appears, or the reverse: MCP's "nothing was saved", the receipt of `SaveWithRebase`, and in Python the wait for an outcome,
 the save after an expired retry, and `retry_save`. The model test of collections had also stopped looking at the archive's tables when the catalog began to load them on demand.
+
+## Nodes that rejoin
+
+After a repair and a rejoin, every `gc` and `redact` said that the node "has left the cluster; erase its data directory". That was its former ID, but the directory belonged to a member again.
+Such a node now counts only under its newest ID. Names are not reused, so an equal name means the same directory.
+
+The test for that found a second error. A removed log server is in no shard, so its heartbeat claimed, as a spare's does, that it held nothing. If it started with its old disk, `redact` no longer named it.
+It now reports what its store has purged.

@@ -7,8 +7,14 @@ import (
 )
 
 // ListHoldingNodes returns the nodes that may hold content that generation has removed, even if they are down or removed.
+// A node that has rejoined counts only under its new ID, which has the same directory.
 func (a *Archiver) ListHoldingNodes(generation uint64) []cluster.Node {
 	return slices.DeleteFunc(slices.Clone(a.State.View.Nodes), func(node cluster.Node) bool {
+		if node.Removed {
+			if newest, _ := a.State.View.FindNodeByName(node.Name); newest.ID != node.ID {
+				return true
+			}
+		}
 		return node.Role == cluster.Sequencer || node.Role == cluster.Aggregator || a.Peers.GetPeer(node.ID).Health.PurgedGeneration >= generation
 	})
 }
