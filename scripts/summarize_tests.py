@@ -16,7 +16,10 @@ def main() -> None:
         elif event["Action"] == "output":
             outputs[key].append(event["Output"])
         elif event["Action"] == "pass":
-            outputs.pop(key, None)
+            # A race report belongs to the test that printed last, which may still pass.
+            output = outputs.pop(key, [])
+            if any("WARNING: DATA RACE" in line for line in output):
+                sys.stdout.writelines(output)
             if event.get("Elapsed", 0) > SLOW_SECONDS:
                 print("SLOW", *key, f"{event['Elapsed']:.0f} s", flush=True)
         elif event["Action"] in ("fail", "skip"):
