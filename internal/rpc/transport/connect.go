@@ -94,10 +94,11 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	dialer.Views, dialer.Zone = cluster.NewViewHolder(view), config.Zone
 	dialer.connectDuration = min(time.Since(start), maxConnectDuration)
 	dialer.gatewayIndex.Store(uint32(first + offset))
-	config.Tunnel = config.Tunnel || len(dialer.proxies) > 0 // a connection to a node would bypass the proxy
-	dialer.tunnelling.Store(config.Tunnel || !dialer.canReachNodes(ctx))
+	// The attempts that lost the race may still read config.
+	mustTunnel := config.Tunnel || len(dialer.proxies) > 0 // a connection to a node would bypass the proxy
+	dialer.tunnelling.Store(mustTunnel || !dialer.canReachNodes(ctx))
 	dialer.refreshRequest = make(chan struct{}, 1)
-	go dialer.refreshViews(dialer.lifetime, config.Tunnel)
+	go dialer.refreshViews(dialer.lifetime, mustTunnel)
 	return dialer, nil
 }
 
