@@ -104,6 +104,26 @@ A squash after that first import still undid a revert. That import now records t
 Comparing whole versions, as the first import does, would refuse whenever upstream removes a line that it added since, so these compare single edits.
 One case has no facts left: an export of the released binary that the first import's clone lacked, squashed after `gc` or together with a rename.
 
+## Upstream's revert of a squash
+
+Seeds 189 and 197 of the model each lost such a revert, with exit code 0. Both had `merge=union`, but the causes were two, and neither needs it.
+
+**An export of another prefix (189).** Outside its prefix, its tree has the initial merge base. That looked like agents' revert of an earlier export, and upstream's revert like a squash of it, so the base moved back.
+Such an export now has the current base outside its prefix. Paths that upstream has renamed since count by their name at the export.
+
+**Exports out of order (197).** For each file, an export is matched only with the commits from the previous match on, and against the previous match's version.
+An older export matched upstream's revert by content, which hid the squash of a newer one before it. A squash that keeps a line which agents had reverted was missed too.
+
+| Option | Verdict |
+| --- | --- |
+| Drop the order | Not built: an export that reverts another would match any commit before the squash. |
+| Let the newest export with a match be the base | Not built: a late squash of an older export would restore reverted lines. |
+| **Add its changes to the base if a commit had them and the source does not, and check the result against the previous base too** | Chosen. It gives a conflict, and either side can be chosen. |
+
+Content cannot decide these cases. Agents export an edit, its revert and the edit again, and upstream has the edit and then its revert: it took the first two exports, or took the third and rejected it.
+The first reading used to win silently. The added merges run only for a file that an export has advanced and that upstream wrote at least twice.
+Seeds 184 to 223 then passed, with 52 of 258 imports refused. The default seeds refuse 9 of 31, as before.
+
 ## Collected exports
 
 `gc` keeps no export's tree, but its commit has the same files, so an import now prefers the commit. The hard case is a squash whose branch is gone, imported from a fresh clone.

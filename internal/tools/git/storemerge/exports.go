@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
@@ -108,12 +109,26 @@ func (m *Merger) applyExports(
 		if tree == "" && base == initialBase {
 			continue
 		}
-		tree = cmp.Or(tree, initialBase)
+		rebased := cmp.Or(tree, initialBase)
+		if tree, err = m.restrictToPrefix(ctx, bases, listed, rebased, initialBase, base); err != nil {
+			return "", nil, err
+		}
 		if previousBase := base; !listed.isEnclosed && !listed.isUnverified {
-			if base, err = m.advanceBase(ctx, base, tree, listed.hasPrefix, upstream); err != nil {
+			orderedBase, err := m.advanceBase(ctx, base, tree, listed.hasPrefix, upstream)
+			if err != nil {
 				return "", nil, err
-			} else if base != previousBase && !listed.hasPrefix {
+			} else if orderedBase != previousBase && !listed.hasPrefix {
 				bases.takenPosition = listed.position
+			}
+			if base = orderedBase; len(exports) > 0 {
+				if base, err = m.addRevertedChanges(ctx, initialBase, orderedBase, rebased, listed.hasPrefix, upstream); err != nil {
+					return "", nil, err
+				}
+			}
+			// Upstream's commits fit either base, so the result must also keep what agents have changed since orderedBase.
+			if base != orderedBase {
+				previous := exportedTree{position: exports[len(exports)-1].position, tree: orderedBase}
+				exports, advancedBases = append(exports, previous), append(advancedBases, base)
 			}
 		}
 		exports, advancedBases = append(exports, exportedTree{listed.position, tree, listed.isEnclosed}), append(advancedBases, base)
@@ -129,6 +144,67 @@ func (m *Merger) applyExports(
 		}
 	}
 	return base, remaining, nil
+}
+
+// restrictToPrefix returns rebased, the result of rebaseExport, with the files of base outside the prefix of exported.
+// It has those of initialBase there, which would pass for a revert of the earlier exports that base has.
+func (m *Merger) restrictToPrefix(ctx context.Context, bases *Bases, exported export, rebased, initialBase, base string) (string, error) {
+	if exported.prefix == "" || base == initialBase {
+		return rebased, nil
+	}
+	advancedPaths, advancedErr := m.ListChangedPaths(ctx, initialBase, base)
+	exportedPaths, exportedErr := m.ListChangedPaths(ctx, initialBase, rebased)
+	exportBase, err := bases.getTree(ctx, exported.position)
+	if err := cmp.Or(advancedErr, exportedErr, err); err != nil {
+		return "", err
+	}
+	newPaths, err := m.FindRenames(ctx, exportBase, initialBase)
+	if err != nil {
+		return "", err
+	}
+	oldPaths := map[string]string{}
+	for oldPath, newPath := range newPaths {
+		oldPaths[newPath] = oldPath
+	}
+	maps.DeleteFunc(advancedPaths, func(path string, _ bool) bool {
+		return exportedPaths[path] || change.HasPrefix(cmp.Or(oldPaths[path], path), exported.prefix)
+	})
+	return m.overlayTree(ctx, rebased, base, slices.Collect(maps.Keys(advancedPaths)))
+}
+
+// addRevertedChanges returns base with the changes from initialBase to export that a commit of upstream had and the source lacks.
+// advanceBase misses those in a file that an earlier export has advanced, if upstream did not take the two in order or whole.
+func (m *Merger) addRevertedChanges(
+	ctx context.Context, initialBase, base, export string, hasPrefix bool, upstream *upstreamHistory,
+) (string, error) {
+	unordered := &upstreamHistory{trees: upstream.trees, writes: map[string][]upstreamWrite{}, baseIndexes: map[string]int{}}
+	for path := range upstream.baseIndexes {
+		if writes := upstream.writes[path]; len(writes) > 1 {
+			unordered.writes[path] = writes
+		}
+	}
+	if len(unordered.writes) == 0 {
+		return base, nil
+	}
+	merged, effects, err := m.listMergeEffects(ctx, treemerge.Merge{Base: initialBase, Ours: base, Theirs: export, Winner: treemerge.Theirs})
+	maps.DeleteFunc(unordered.writes, func(path string, _ []upstreamWrite) bool { return effects[path] == noEffect })
+	if err != nil || len(unordered.writes) == 0 {
+		return base, err
+	}
+	if _, err := m.advanceBase(ctx, initialBase, export, hasPrefix, unordered); err != nil || len(unordered.baseIndexes) == 0 {
+		return base, err
+	}
+	isInSource, err := m.findContainedChanges(ctx, initialBase, m.SourceTree, export)
+	if err != nil {
+		return "", err
+	}
+	var paths []string
+	for path, commitIndex := range unordered.baseIndexes {
+		if !isInSource(path) {
+			paths, upstream.baseIndexes[path] = append(paths, path), max(upstream.baseIndexes[path], commitIndex)
+		}
+	}
+	return m.overlayTree(ctx, base, merged, paths)
 }
 
 // rebaseExport returns the tree of exported, moved across each later import and merged export. A hunk that one

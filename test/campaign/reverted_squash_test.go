@@ -1,0 +1,40 @@
+package campaign
+
+import "testing"
+
+func TestImportTakesARevertOfASquashDespiteAnExportOfAnotherPrefix(t *testing.T) {
+	f := startGitFixture(t, tree{"first/a": "base\n", "second/b": "base\n"})
+	f.SaveFiles("agent", tree{"first/a": "agent\n"})
+	f.runCommand(0, "export . --branch night")
+	f.SaveFiles("agent", tree{"second/b": "agent\n"})
+	f.runCommand(0, "export . --branch second --prefix second")
+	f.squashWithoutTrailers("night")
+	f.runGit("revert", "--no-edit", "HEAD")
+	f.requireTreeAfterImport("", tree{"first/a": "base\n", "second/b": "agent\n"})
+}
+
+// In each case, an earlier export also matches a commit of upstream, and agents have reverted that export.
+func TestRevertOfASquashConflictsIfAnEarlierExportIsTheMergeBase(t *testing.T) {
+	text := generateLines("line", 20)
+	for name, test := range map[string]struct {
+		exported, upstream []string
+		side, expected     string
+	}{
+		"in order":           {[]string{"a\n" + text, text + "b\n"}, []string{"a\n" + text, "a\n" + text + "b\n", "a\n" + text}, "source", text},
+		"in reverse order":   {[]string{"a\n" + text, text + "b\n"}, []string{text + "b\n", text, "a\n" + text}, "store", text + "b\n"},
+		"of a repeated edit": {[]string{"a\n" + text, text, "a\n" + text}, []string{"a\n" + text, text}, "source", text},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startGitFixture(t, tree{"file": text})
+			for _, content := range test.exported {
+				f.SaveFiles("agent", tree{"file": content})
+				f.runCommand(0, "export . --branch night")
+			}
+			for _, content := range test.upstream {
+				f.commitEdits(tree{"file": content})
+			}
+			f.requireConflicts("file")
+			f.requireTreeAfterImport("--on-conflict "+test.side, tree{"file": test.expected})
+		})
+	}
+}
