@@ -109,6 +109,8 @@ func TestOverloadIsRefusedAndClears(t *testing.T) {
 	bed := startTestBed(t)
 	load := bed.startLoad(func(config *loadgen.Config) {
 		config.AgentCount, config.Rate, config.FileSize, config.FilesPerChange = 1, 4000, 64, 1
+		// The generator's own queue would grow without a bound on a machine that is too busy to generate this rate.
+		config.MaxAgentBacklog = 4000
 	})
 	bed.applyToRoles(func(node *testcluster.Node) { node.SetFlushLatency(3 * time.Second) }, cluster.LogServer)
 	load.waitForCount("refusals", func(counts loadgen.SaveCounts) uint64 { return counts.Refused }, progressSaveCount)
