@@ -99,3 +99,18 @@ The rule that an indexer's allowed silence grows with the wait had shown no gain
 - **Agents.** Hashes and compression are 750 µs. The checker's hashes must stay independent of the client's, and files that a small cache lacks are decoded whole.
 - **Idle.** The sequencers take 0.10 cores, for 330 wakeups a second each: a tick of 10 ms and Raft's heartbeats of 20 ms, which an election within 200 ms needs.
   Go's monitor thread wakes for each timer too, which is a fifth of the idle cost. Only slower heartbeats in an idle cluster would reach 0.1.
+
+## Edits at rising rates on 32 cores
+
+The servers had 16 cores and no archive, and the generator 16: 128 clients, files of 16 KiB, 6 s at each rate. Three alternating runs on a quiet machine, all verified.
+
+| Offered/s | ce48c43: applied/s | p99, ms | 59792fc7: applied/s | p99, ms |
+| --- | --- | --- | --- | --- |
+| 28,000 | 27,200 to 27,500 | 57 to 77 | 27,100 to 27,200 | 60 to 71 |
+| 32,000 | 30,800 to 31,000 | 74 to 86 | 30,400 to 30,700 | 73 to 209 |
+| 36,000 | 33,500 to 34,000 | 176 to 303 | **24,200, 27,200, 33,400** | 795 to 3,500 |
+| 40,000 | 31,700 to 33,500 | 1,000 to 1,800 | **23,900** (one run) | 4,100 |
+
+The servers' time for an edit fell from 384 to 244 µs at 28,000/s, and the generator's from 450 to 384. **But the highest rate did not rise, and past it the rate now falls by a quarter.**
+The generator is the limit in both: at that cost its 16 cores allow 41,000/s, and the servers use half of theirs. Why a saturated client now loses goodput is not established; its held appends are the first suspect.
+In three other runs on a noisier machine, with an archive, PostgreSQL 18.6 applied 9,400 to 10,900 edits/s at a p99 under 100 ms, and cutlog reached that p99 in one of them, at 27,100: 2.5 times.
