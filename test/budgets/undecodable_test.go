@@ -1,6 +1,7 @@
 package budgets
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -28,6 +31,17 @@ func TestRestoredStatusListsAnUndecodableFileUntilItIsReplaced(t *testing.T) {
 	}
 	_, err := readVersion(t, c, "file", version)
 	require.ErrorIs(t, err, client.ErrUndecodableContent)
+	// A read ends at the first verdict, and cancels the other indexer's verification. Either may write the checkpoint.
+	dialer, request := c.Connect(""), &protocol.VerifyContent{Path: "file", Version: version}
+	for _, indexer := range dialer.Views.Get().ListNodes(cluster.Indexer) {
+		testcluster.WaitUntil(t, func() error {
+			_, err := transport.CallNode(testcluster.NewContext(t), dialer, indexer, protocol.VerifyContentCall, request)
+			if !errors.Is(err, client.ErrUndecodableContent) {
+				return fmt.Errorf("indexer %d returned %w, expected undecodable_content", indexer, err)
+			}
+			return nil
+		})
+	}
 	waitForProblem(c, 2)
 	c.Run("tag", "changed") // a backup needs no new checkpoint if nothing has changed since one began
 	c.Run("backup")
