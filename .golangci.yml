@@ -236,7 +236,7 @@ linters:
           files: ["**/internal/server/**/*store/*.go", "!$test"]
           deny: [{pkg: github.com/civet-labs/cutlog/internal/rpc, desc: a store makes no requests}]
         production:
-          files: [$all, "!$test", "!**/internal/testutil/**"]
+          files: [$all, "!$test", "!**/internal/testutil/**", "!**/test/promises/**"]
           deny: [{pkg: github.com/civet-labs/cutlog/internal/testutil, desc: it is for tests only}]
   exclusions:
     # Close errors of readers and of already flushed files carry no information.

@@ -34,6 +34,7 @@ type Match = search.Match
 
 // SearchFiles yields every match, in byte order of the paths and then by line. Leaving the loop cancels the search.
 // If files are undecodable, lost or redacted, it yields the matches of all others, and then an error.
+// It fails with [ErrNotFound] if query.Prefix is not a directory.
 func (s Snapshot) SearchFiles(ctx context.Context, query SearchQuery) iter.Seq2[Match, error] {
 	return s.reader.SearchFiles(ctx, s.position, query)
 }

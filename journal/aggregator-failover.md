@@ -21,7 +21,7 @@ Both designs are built on commit 3d2642b. Many shards, separate machines and par
 
 ### Healthy
 
-The commands of [performance.md](../docs/performance.md), with `--rate 20000` or `--rate 60000` for 5 s.
+The commands of [performance.md](earlier-figures/one-machine.md), with `--rate 20000` or `--rate 60000` for 5 s.
 
 | Saves/s | Design | Outcome p50, ms | p99, ms | Server CPU per save, µs | Steal |
 | --- | --- | --- | --- | --- | --- |

@@ -112,5 +112,5 @@ The servers had 16 cores and no archive, and the generator 16: 128 clients, file
 | 40,000 | 31,700 to 33,500 | 1,000 to 1,800 | **23,900** (one run) | 4,100 |
 
 The servers' time for an edit fell from 384 to 244 µs at 28,000/s, and the generator's from 450 to 384. **But the highest rate did not rise, and past it the rate now falls by a quarter.**
-The generator is the limit in both: at that cost its 16 cores allow 41,000/s, and the servers use half of theirs. Why a saturated client now loses goodput is not established; its held appends are the first suspect.
+The generator is the limit in both: at that cost its 16 cores allow 41,000/s, and the servers use half of theirs. The held appends were the first suspect, but [the cause was contention for mutexes](saturated-client.md), and is fixed.
 In three other runs on a noisier machine, with an archive, PostgreSQL 18.6 applied 9,400 to 10,900 edits/s at a p99 under 100 ms, and cutlog reached that p99 in one of them, at 27,100: 2.5 times.

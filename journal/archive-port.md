@@ -2,7 +2,7 @@
 
 ## Problem
 
-The archive (checkpoints, trimming, collection and restore; see `unreleased/`) was written on top of f23ab09. Release ce48c43 then added several hundred fixes, many of which
+The archive ([checkpoints](checkpoints.md), [trimming](trimming.md), [collection](collection.md) and [restore](archive-restore.md)) was written on top of f23ab09, and ended in d47d5f4, which was never released. Release ce48c43 then added several hundred fixes, many of which
 assume that no record, cut or file is ever deleted. A cherry-pick conflicted in 109 files, and the conflicts were the easy part: git merged several things cleanly and wrongly.
 
 ## Options

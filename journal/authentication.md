@@ -26,3 +26,12 @@ message with an admin's token to each role. It failed once, as it should, when `
 ## Cost
 
 A token is verified once for each node and then found in a map. [revocation.md](revocation.md) says when a starting node accepts one.
+
+## What no token allows
+
+No token may seal a segment, report a tail or send a Raft message. A direct append to a log server needs the agent's token and
+a grant for the segment that the sequencers signed. A node that relays a request to the sequencers checks its token, and they ignore a node that has missed a revocation.
+
+File content is served as `application/octet-stream` with `nosniff` and a sandbox policy, so a browser never runs it.
+
+Without TLS, each port refuses requests with a foreign `Host` or `Origin`, which a web page could forge.

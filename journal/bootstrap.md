@@ -35,3 +35,12 @@ The only way was a job that mounted each volume first, which invites an init con
 A voter that accepts closes its store, runs the same code as the offline command, and re-executes itself. The command first asks all voters without changing any: two emptied voters
 beside one that has the history must copy it. The store itself still refuses to replace any state. The command chooses this path when the data directory is locked, not by
 probing the network, so its offline form behaves as before. A script that repeats it on each host gets exit code 0 while the history has no change.
+
+## A second history
+
+The new history refuses HTTP saves without `Cutlog-History`. The bootstrap knows of the earlier one from the empty file `history-started`, which nodes write beside the cluster file; one voter's host
+with that file is enough. A `cutlog dev` whose whole directory was deleted has no such record, so it starts a first history.
+
+The new history has the nodes of the cluster file. If a voter or a whole host of that file was removed, it has the last membership instead: `cutlog serve` records that
+in `membership-*.toml` beside the file, and `cluster bootstrap` replaces the file with it and says so. Then copy the new file to `prod/`, and, before its bootstrap, to any host
+whose `cutlog serve` did not run during the last change of the membership.

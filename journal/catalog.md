@@ -4,7 +4,7 @@
 
 Every node loaded the whole catalog, every 32nd checkpoint rewrote it, and a path's history opened every archived layer of its slot, one after another.
 
-A night has 576 million changes, and 126 indexers are about 64 groups of 16 slots. `unreleased/slot-archive.md` gives a group about 550 layers of rows a night.
+A night has 576 million changes, and 126 indexers are about 64 groups of 16 slots. [The slots' archive](slot-archive.md) gives a group about 550 layers of rows a night.
 Each has a snapshot, and content adds about 550 layers and snapshots. That is 106,000 entries a night, and 3.2 million after 30.
 
 `TestCatalogCostsDoNotGrowWithHistory` builds such a catalog (`-nights 30`). The same fixture ran on the chain of manifests in 5c3b7dcb.

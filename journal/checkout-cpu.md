@@ -32,8 +32,8 @@ A directory is renamed only if it would have inherited the same owner, group and
 ## A wrong first version
 
 It logged the files only after all renames. A kill in between, and then an edit, would have made a conflict of a plain edit; before, that window was microseconds.
-The log now gets the directory's line right after its rename. That line counts only for a file that exists, because an absent one may have been deleted in the staging directory.
-So a file that the user deletes during those milliseconds, before a kill, comes back, as it already could after a power loss.
+The second version logged the directory right after its rename, but counted that line only for a file that existed.
+So [a deleted file came back](bugs/killed-first-checkout-restored-a-deleted-file.md). The files are now checked and logged before the renames.
 
 ## Result
 

@@ -36,3 +36,14 @@ which each transaction turns into the same error. An empty `state.db` used to pa
 `NoGrowSync` is off, because bbolt documents it as unsafe on ext4.
 
 The state is not rebuilt from the files: with a guessed base that is too new, the next save would overwrite other agents' edits.
+
+## The resulting rules
+
+Any command may be killed at any point. Run it again. If an interrupted sync has changed a file, `changes` and `save` refuse to run until a sync has finished.
+That one may have any target, so a position that does not fit the disk can be skipped; a return is refused like any sync to an earlier position. An interrupted save appears once or not at all, and the next command finds out which.
+
+Files are flushed before the checkout records them as synced or saved, so a power loss turns none of them into an edit. Flushing an edit that you have not saved is up to your editor.
+A `.cutlog/state.db` that is damaged, is an older copy or is another checkout's is refused, and no file is touched: make a new checkout, and repeat your unsaved edits there.
+Copy or restore a checkout only as a whole. After `.cutlog` was replaced in an existing directory, `save` refuses edits until you have reviewed them and deleted `.cutlog/generation`.
+Without extended attributes, that check uses a small file in the cache directory, and ends if that is deleted or a FUSE daemon renumbers the root.
+If `user.cutlog.generation` is removed from the root, it detects only a `.cutlog` that was last used in that directory.

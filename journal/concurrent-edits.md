@@ -86,3 +86,27 @@ Plain `grep -r` still reads a displaced file until it is swept. These options wo
 | Remove the directory's permissions | `grep` and `rm -r` then fail, and root reads it anyway. |
 
 A preserved file was announced once. `changes` and `save` now list it until it is deleted. Another user's file that is still unedited after 24 hours equals a stored version, and is deleted.
+
+## The resulting rules
+
+`sync` moves an old file out of the tree before it checks it, so it destroys no write, except by the invisible writers below.
+
+| A process | Result |
+| --- | --- |
+| edits the file while the sync runs, or has it open for writing | The file moves back, and `sync` exits with 3. Close it and sync again to merge the edit. |
+| also writes the new file during that moment | One version goes to `.cutlog/preserved`, with a warning. |
+| writes the old file after it was replaced or deleted | A later sync moves it to `.cutlog/preserved`, with a warning. |
+
+On local Linux file systems other than overlayfs, `sync` detects every writer of a file that you own, and root detects all. Another user's old file cannot be checked, so it goes to `.cutlog/preserved` too.
+On NFS, SMB, FUSE and macOS the last row applies to open files, and on overlayfs (most containers) to files that are mapped but closed.
+On overlayfs, an old file that a process of another user or container still holds after 10 s goes to `.cutlog/preserved`, which gets its later writes.
+On NFS, SMB, FUSE and macOS such a process, or one on another machine, is invisible. So old files stay in `.cutlog/retained` for 24 hours more, and `changes` and `save` preserve any that has changed.
+A first write after that time is lost, so close files before a sync. You may delete `.cutlog/retained` to free space.
+
+Without an atomic exchange, as on NFS, a path is absent for a moment while it is replaced. If a sync is killed or fails before it prints a warning or a conflict, the next one prints it.
+
+Old files stay in `.cutlog/displaced` for at least 10 s, and until they are closed and unmapped. Each later sync deletes them while it runs: at least as many as it adds, and 16 more.
+`changes` and `save` delete them all.
+Their names have no part of the path, so patterns such as `*.go` do not match them. Plain `grep -r` reads hidden directories, and needs `--exclude-dir=.cutlog`.
+
+`changes` and `save` list the files in `.cutlog/preserved` until you delete them. Only another user's file that is still unedited after 24 hours is deleted automatically.

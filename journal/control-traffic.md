@@ -27,6 +27,16 @@ have their own timeouts. The same factor lets a heartbeat be that much later wit
 Spacing the queries alone would have added work, since a tail is repeated until it is known to be cut. So each repeat follows a query by one round.
 A report that both aggregators lose now takes up to 600 ms to repair at 200 nodes.
 
+### Idle packets of each role
+
+TCP packets a second, in and out, from `cutlog_tcp_packets_total`. Each is the range of a role's busiest node in three runs of b3ce0ac, on one machine with
+`cutlog dev --indexers 128 --resolvers 3 --aggregators 4 --gateways 2 --log-servers L`.
+
+| L | Stride | Resolver | Sequencer | Gateway | Indexer | Log server |
+| --- | --- | --- | --- | --- | --- | --- |
+| 51 | 4 | 1,389 to 1,396 | 1,043 to 1,061 | 74 to 75 | 55 | 25 to 26 |
+| 300 | 9 | 1,378 to 1,385 | 1,071 to 1,135 | 67 to 68 | 50 | 20 to 21 |
+
 ## Handshakes
 
 A new client dialled a random sequencer, was redirected, and searched the others after 40 ms. A cold start of 1,000 agents with TLS and 51 log servers gave:

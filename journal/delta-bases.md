@@ -97,3 +97,30 @@ Five kinds of broken content were tried on a cluster, four of them through the G
 | One indexer of the group is paused or down | `unavailable`, because every member must confirm. | A paused member made the read wait for over 40 s. Members are now asked at once, and one verdict is final, because it comes from the bytes in the logs. Trusting one member's own copy would let its damage remove a good file from an export. |
 | A checkout already has the declared content | `sync` does not read the version. A later save repairs it. | `save FILE` reads an unedited file, and repairs it. `sync` and a plain `save` do not: they would read the whole tree, or need more state. |
 | An import's source has the declared content | It was skipped as stored. | An import reads every file that it skips. That cost was not measured. |
+
+## A client that is short of processor time
+
+Written and measured in d47d5f4, which was never released; 49ac245 is not in the history. The chosen variant was [added to the product later](overloaded-group.md#changes). The burst is that of [runs 20, 26 and 28](burst.md#further-runs-in-d47d5f4).
+
+### Problem
+
+In the burst on 200 servers, one load machine was saturated. It then received twice the bytes for each save, and did not recover until the burst ended.
+So slowness added work to the resource that was slow. There were two suspects:
+
+1. **Evicted bases.** A slow client has more edits in progress, and more of them lose. A base was retained only until its save was accepted, so the read after a conflict fetched the whole file.
+2. **Hedges.** A late process runs a hedge's timer while the response is already in its socket.
+
+### Measurement
+
+`scripts/bench-overload.sh`, with the generator on one core and the servers on three: 20 campaign agents, 20,000 files, and 2,500 saves/s offered for 20 s.
+The four variants ran side by side, three times, on rotating cores. Every run verified.
+
+| Variant | Outcomes/s | KB read for each outcome | Cancelled attempts for 100 reads |
+| --- | --- | --- | --- |
+| before | 748, 666, 712 | 55, 51, 54 | 0.8, 1.5, 1.1 |
+| A put's base stays until the put applies, or the path is read again (chosen) | 950, 767, 901 | 24, 26, 25 | 0.7, 1.2, 1.3 |
+| A hedge waits for twice the lag of its timer (49ac245, removed) | 785, 656, 754 | 56, 56, 54 | 0.4, 0.6, 0.5 |
+| both | 762, 748, 843 | 26, 25, 25 | 0.6, 0.5, 1.0 |
+
+The first suspect explains the bytes. The second change halves the hedges, but they are only one read in a hundred, and the rate does not rise.
+The 200 servers were not measured again.

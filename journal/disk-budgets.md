@@ -88,3 +88,18 @@ The baseline's own spread is wider than the goal of 1.2 times. `backup --verify`
 
 On disks of 256 MiB and the same machine, 90 s at 1,600 saves/s and 90 s at 8,000 small changes/s had no failed save. The fullest disk reached 61%, but none turned over five times: the log servers wrote 3.9 times their size.
 The archive took 9.7 KB for each save on that tree of 2,000 files.
+
+## The resulting rules
+
+| Setting | Budget | At its end |
+| --- | --- | --- |
+| none | the disk's size, divided by the number of log servers, sequencers, resolvers and indexers on the machine; at least 1 GiB | The node continues until the disk is nearly full. |
+| `dev` or `serve --disk-limit SIZE` | SIZE for each node, at least 64 MiB. Use it if each node has a volume of its own, or the disk has other users. | The node acts as on a full disk. Responses that wait for slow clients may take another quarter. |
+
+A node also trims when the whole disk has less free space than half of its budget. While checkpoints fail, saves continue until a disk has only its reserve left,
+which is 5%, from 16 to 256 MiB. They then get `overloaded`, and resume by themselves after the next checkpoint.
+`cutlog status` shows the archive's lag, and in `FULL IN` the time until each disk is full, unless trimming keeps up.
+
+Mount a volume at the data directory or at a node's directory, not inside one: a node renames a store that it must replace.
+
+`scripts/bench_archive.py BINARY` repeats the measurements above.

@@ -4,7 +4,7 @@
 
 Release ce48c43 inferred a restore. Each node compared the inode and birth time of `node.witness`, and the leader counted copies against directories in place, tried to prove a move,
 and then drew a history ID to which the running nodes switched. Two restores of one backup were ordered by the wall clock. Whether a missing record mattered was estimated from the copies' commit counts.
-More than twenty journal entries (`bug-restore-*`, `bug-two-restores-unordered` and others) each narrowed one gap, the manual had a table of 13 symptoms, and eight known issues remained. They had three causes:
+More than twenty journal entries ([the bugs of restores](bugs/README.md#restores-copies-and-histories)) each narrowed one gap, the manual had a table of 13 symptoms, and eight known issues remained. They had three causes:
 
 | Cause | Known issues |
 | --- | --- |
@@ -67,3 +67,32 @@ there the command deletes the history's claim, and the new leader claims it. Bef
 ## What remains
 
 A rolled-back snapshot without the command is still unnoticed. The survey still does not read a replaced log server, because the successors could not copy from it.
+
+## What a restore keeps
+
+Copies on which a majority of the voters would run are refused until you restore them, or confirm a move.
+**The nodes cannot notice a snapshot** of a volume or a virtual machine, a copy from before cluster version 4, or one on a file system without birth times or stable inode numbers.
+Without step 3, those give published positions to other changes under the same history ID.
+
+| What | After a restore |
+| --- | --- |
+| history ID | new. Running clients, checkouts and requests with the old `Cutlog-History` fail with `history_mismatch`. Connect again, and copy unsaved edits to a new checkout. |
+| agents | fenced. Their epochs grow by 1,000,000, and an open returns the next sequence. |
+| members | those of the sequencers' copies. If a host knows none of them from its cluster file, give one listed node a current member's address. |
+| indexers and resolvers | rebuilt from the logs, and the outcomes of split records from the resolvers' copies |
+| tokens | still valid, except those that were created online after a copy from a release without history IDs. Later revocations return from the hosts' records. |
+| a node on a disk of another history | refused. Empty its directory or, if it is a copy from the same backup, run step 4 there. A sequencer may then move its state to `raft.discarded-NNNNNNNN`, which you can delete. |
+| an archive | The command refuses such a cluster, and prints the command that restores from the archive. Only an archive inside a `dev` directory is part of the copy, and continues in the new history. |
+
+To rehearse a restore, use other hosts or ports. The original's nodes refuse the new history.
+
+| Cause | To keep more |
+| --- | --- |
+| `no report from NODES` | Start them, with empty directories if they have no copy. |
+| `shard S lacks record R of segment G, which was written to NODES` | This is usual after a backup of one host at a time. Otherwise stop one of NODES, give it another copy, repeat step 4 there, and start it. |
+| The same, and NODES were replaced during the backup | Stop every host. Give each successor `log/` and `index/` from the copy of a different replaced server of that shard, and start them. |
+| `later commits were seen by NODES`, `they had lost commits` | Nothing: the sequencers' copies are older. |
+| `saves without a position may be newer on NODES` | Nothing: those copies are of running nodes, or from before cluster version 4. |
+
+After lost content, no copy has the record. To save the later files, put copies from one stop of all hosts on hosts that no client reaches, confirm a move, and start them.
+`cutlog export` the tree, `cutlog import` it into a new cluster, and stop the copies for good: they have the original's history ID.

@@ -133,4 +133,4 @@ Two fixes had been made on the old rule meanwhile, and both had to be stated aga
   the live stream was not reset, and fed the rebuild. The old rule had the same race, which its timing hid. The disputed head now counts as that vote, and 2,520 cases pass.
 
 In a campaign burst of 600 saves/s on 4 shared cores (`scripts/bench_saves.py campaign --fault`, one verified run each), the longest save took 65 ms without a fault, 137 with a paused resolver,
-136 with a paused indexer and 118 with a killed one. [The manual](../docs/performance-faults.md#with-resolver-nodes) has the other faults. No resolver was busy in these runs, and none ran on many machines.
+136 with a paused indexer and 118 with a killed one. [The manual](earlier-figures/faults.md#with-resolver-nodes) has the other faults. No resolver was busy in these runs, and none ran on many machines.

@@ -37,3 +37,24 @@ Searches stay slow: these short runs include the first load of the search index.
 - The replay has no content, so it cannot prove a search complete. Each search looks for the random stamp of a file that it has just read, and must find that version.
 - A diff is right if the files that it omits have the same sum of fingerprints at both positions. That needs two numbers for each diff, and no memory for its paths.
 - Agents share HTTP connections, because one process cannot hold 50,000. So the profile does not show an idle agent's connection at a proxy.
+
+## After the loss of an indexer on 100 servers
+
+[That run](where-the-time-goes.md#the-fleet-on-the-same-cluster) had diffs of 56 s, and few searches finished. One smaller run looked for a simple cause, found none, and changed nothing.
+It had two groups of three indexers on two shared cores, 400,000 files, 2,000 Go agents, 1,000 saves/s and 3 searches/s for 30 s. One indexer was killed after 10 s, and the run verified.
+
+| p99, s | Save | Listing | Diff | Search |
+| --- | --- | --- | --- | --- |
+| with the indexers' cores 94% busy | 0.8 | 0.7 | 1.5 | 19; the median was 7.7 |
+
+So the searches reproduced, and the backlog of diffs did not. The indexers' samples were searches 13%, reads of files 9%, the archive's rewrite 8%, listings 8% and diffs 8%.
+
+- **No call waits for the dead member,** by the code: an attempt on a link that is down is hedged at once, outside the retry budget.
+- **The backlog of diffs follows from the admission rule,** by calculation. While point reads have a backlog, one bulk call starts for 32 of them.
+  Each surviving member on 100 servers received about 2,700 point calls a second, which allows 85 bulk calls, and its share of the diffs alone was 100. Most of those point calls were listings.
+  A larger share for diffs would take it from the saves' reads. The fix is [fewer calls for a listing](scans.md#the-listings-target-of-300-µs-is-not-met).
+- **Searches are charged for their waits.** Their budget is an eighth of the processors, but counts wall time, which includes each yield to other goroutines.
+  The indexers were charged about 0.25 cores each, the whole budget, while searches had 0.05 cores of samples. Five processes on two cores exaggerate that ratio.
+  A cold tree must be read once, so a busy indexer warms up several times slower than planned. Charging processor time would fix that, but would also take more from the saves of a saturated indexer; it was not built.
+- **Each member loaded far more of the index than its own ranges:** 52 to 62 MB, also in the intact group, where a third of the paths need about 10 MB without filters.
+  The likely cause is that a page leaves its preferred member for 2 s after any bulk call on that link was overtaken.

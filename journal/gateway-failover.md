@@ -74,7 +74,7 @@ The price of 8 against 2, in three alternating rounds on a machine whose host wa
 | 20,000/s | 7.5, 11.0, 8.1 | 9.5, 9.7, 7.5 | 398, 376, 394 | 398, 395, 405 |
 | 160,000/s | 30.7, 39.4, 39.9 | 51.7, 37.4, 55.8 | 65, 63, 63 | 64, 65, 66 |
 
-The failover at the user's load matters more than the tail at eight times that load.
+The failover at the campaign's load matters more than the tail at eight times that load.
 
 ## In the burst
 

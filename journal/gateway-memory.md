@@ -15,7 +15,7 @@ Only the last was built. The others were rejected by reasoning.
 | Disconnect paused clients under pressure | A client may pause for 2 minutes. |
 | Revoke memory and fetch again | A file is verified whole, so 50 slow readers of 100 MiB would each fetch it for every few MiB. An upload cannot be fetched again. |
 | Spool whole responses | A stalled archive would write the whole tree to disk. |
-| Spool the current element, and resume from a cursor | Chosen: docs/internals/gateway.md. |
+| Spool the current element, and resume from a cursor | [Chosen](../docs/internals/gateway.md#memory). |
 
 A history page had no useful bound, since one change may have 100,000 files. Pages now omit large changes, as tree pages omit large files. `/v1/history/N/files/PATH`
 fetched the whole change to find one put; it now asks the slot. The kernel may hold 4 MiB for each stalled client, which `TCP_NOTSENT_LOWAT` bounds.

@@ -45,3 +45,28 @@ Exports are found by their trailers in the source repository. Recording them in 
 
 Honouring only the directory's own `.gitignore` files would still leak: `import repository/web` takes a `.env` that the top directory ignores. Inside a working tree the import
 asks `git ls-files` for the included files, so that anything git does not list stays out.
+
+## The resulting rules of an export
+
+| The branch | Parents of the first new commit |
+| --- | --- |
+| is new | the imported commit |
+| started on the imported commit | the branch's tip |
+| was merged before that import | the imported commit; the branch fast-forwards |
+| was not merged, or was squashed or rebased | the imported commit, then the tip |
+| has a change that an import with `--replace` removed, even one that undoes an earlier one, and is not merged | none: export to another branch |
+
+Positions that leave the tree as it is get no commit.
+Each commit has the trailers `Cutlog-Position` and `Cutlog-History-Hash`, the identity `cutlog <cutlog@localhost>` and the time of the change at its position, so the same
+exports give the same commit ids on any machine.
+
+Before the branch moves, the new trees are read back from git and compared with the store's tree digests. The first export from an imported commit reads that commit's whole tree,
+and caches its digest in the git directory. The objects and the branch are flushed to disk. No working file is touched, and no other ref, except that a reader's export adds one below `refs/cutlog/exports/`. The export fails, and leaves the branch as it is, if:
+
+- the branch has a commit that is not an import or an export of this cluster (an amended or rebased export counts as foreign);
+- the branch is checked out (even before its first commit), is being rebased or bisected, is a symbolic ref, or is already past the position;
+- the position holds part of an import;
+- the repository lacks the imported commit, or the lineage contradicts that commit;
+- the commit would lack a file because its version does not decode.
+
+No commit holds part of an import, so `--per-tag` and `--every` skip such positions. An unfinished import stops counting once each path that it changed is reverted, deleted, or saved by a complete import, and after any complete import with `--replace` whose source is not sparse.

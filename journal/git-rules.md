@@ -46,3 +46,22 @@ The comparison with fsck in both directions is stricter than the test that it re
 and changed an input of `TestSavesThatGitRefusesAreRefused`. That lost strictness. With git 2.39.5 and ten such root files, `git fetch` failed for all, even without a submodule, and
 `git checkout` for eight in a tree with one. A syntax error below the root failed neither. So the root's file is refused again, the input is restored, and
 `TestRootModulesFileIsRefusedExactlyWhenGitExitsOnIt` compares 32 files with those two commands.
+
+## The resulting rules
+
+Every interface refuses a put that would fail `git fsck` or `git checkout`, with `invalid_argument`. Each name below includes its aliases on NTFS and HFS+,
+such as `GIT~1`, `gitmod~1` or `.git.`.
+
+| File | Refused if |
+| --- | --- |
+| `.git` | it is any component of the path |
+| `.gitmodules` | it is a directory, symlink or submodule; or `git fsck` refuses a name or value in it, such as `..`, `url = -x` or `update = !command`. At the root, also if `git fetch` or `git checkout` exits on it, as after a syntax error or `update = often`. |
+| `.gitattributes` | it is a directory or submodule, has a line of more than 2,047 bytes, or exceeds 100 MiB |
+| a symlink | the target is empty, exceeds 4,095 bytes or contains NUL |
+| a submodule | the content is not a nonzero id of 40 or 64 lower-case hex digits |
+
+A put without a mode that would give such content to an existing symlink or submodule is a conflict, `mode_mismatch`. Pass the mode `file` to replace it.
+
+An earlier release may have saved such a file. It can be read and deleted.
+An export omits that version with a warning, and the path stays as the branch had it.
+An export also omits a version that does not decode, a path of 4,096 bytes, which git cannot check out, and a submodule whose id has the wrong length for the repository or names a blob or tree.

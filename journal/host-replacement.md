@@ -23,3 +23,8 @@ bootstrap could then give the voters different initial states. The command only 
 With a mistyped NEW that was a member, the command took that host's nodes for the successors of an interrupted run. It removed the old gateway permanently, and then stalled at the sequencer.
 The corrected command added no gateway, because the old host had none left. It now refuses a NEW with a duty, unless a node of OLD has begun to leave, as in a resumed run.
 Comparing node IDs instead would miss the likeliest mistake: the previous replacement's NEW, left in a repeated command.
+
+## Finding the cluster from an empty disk
+
+A node with an empty disk finds the cluster through any running node of its cluster file, or through its host's other data directories.
+If neither remains, and `replace-host` did not write that file, set the address of one node in that host's file to the address of a current member.

@@ -103,6 +103,16 @@ They now apply `merge=union`, and no other attribute: `-merge` would make them c
 A squash after that first import still undid a revert. That import now records the exports on the clone's branches, and the next 32 read the old history of each path that they change.
 Comparing whole versions, as the first import does, would refuse whenever upstream removes a line that it added since, so these compare single edits.
 One case has no facts left: an export of the released binary that the first import's clone lacked, squashed after `gc` or together with a rename.
+The squash is then an ordinary commit of upstream's: no trailer, record or tree tells it from upstream's own work. These options were considered, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Refuse the first import unless its clone has every export | The released binary recorded nothing, so the import cannot know that one is missing. It would refuse every upgraded store, and the only way forward would be a flag that everyone passes. |
+| Once `gc` has removed the old history, make each file with a later version a conflict | That includes each new file and each file that an import wrote, for 32 imports. `--on-conflict source` would become routine, and it also discards agents' edits in real conflicts. |
+| Let the old history hold `gc` back for 32 imports | It overrides the retention, and fills the disks, of every upgraded store for a month. It does not cover renames. |
+| Record the tree before each revert as an export | A recorded export can become a merge base. A guessed one would give wrong merges to users who never exported. |
+
+So the remedy stays an upgrade step: run the first import from a clone that has the branches of all open exports.
 
 ## Upstream's revert of a squash
 
@@ -155,3 +165,43 @@ The import of a squash of 120,000 saves into 500,000 files spent half of its tim
 Two of them rebuilt the export's own tree. The import now starts from whichever tree needs fewer edits, and leaves out the stored files that the base has.
 On 3 cores of a shared machine, alternately, a dry run took 20.6 and 19.7 s before, and 13.6 and 12.1 s after, with the same changes. It was not measured on 2,000,000 files.
 What remains is eight comparisons or listings of the whole tree at 0.7 s each, and reading the 120,000 stored files.
+
+## Limits of the merge
+
+The merge runs in a temporary repository under `TMPDIR`; the next import deletes that of a killed one. It honours the `merge` attribute of the stored `.gitattributes` files, such as `-merge` and `merge=union`, but reads none of your git configuration, so it runs no custom merge driver.
+`merge=union` keeps the lines that either side added. Unlike in git, a line that one side removed stays removed.
+It adds no commit to your repository. A partial clone fetches the blobs that it lacks, in batches.
+A stored version that does not decode conflicts with any change of upstream to that file. `--replace` repairs it.
+
+A merge reads only the files that upstream has changed. If agents have deleted or renamed one of those, it also lists the agents' changes, and reads the files that they have created, to find the new name.
+If upstream has added a file, it lists the agents' changes since the unmerged exports, because a squash may have renamed a file that they have since deleted.
+A change that keeps losing to agents' saves is rebased in memory. The import gives up after a minute of that, or after 500 merges by git.
+If one side renames a file onto a path that the other created, or below its new file, both paths conflict, and the winner keeps its state of both.
+
+Earlier releases did not record their exports. The first import after the upgrade therefore reads the history since the last one, and takes every version for an exported one.
+If the merge would restore a hunk that agents have changed since, that is a conflict of the whole file. That import also records the exports that it finds on branches.
+The next 32 imports have the same conflict if they would repeat an edit from that history which the store lacks, until `gc` removes it.
+
+Rule 2 also applies if upstream's commits fit several exports of a file, and the source has undone a change of the later one.
+An export from before the last import counts only in the hunks that upstream has not changed in an earlier import, and only the newest 32 such exports count.
+Work that reached upstream without an export, as through a patch, is upstream's own.
+`gc` keeps the trees of the newest 32 exports.
+Exports from before a `--replace` do not count as merge bases, so merging one later brings its work back.
+
+## The rules after a collection
+
+`gc` keeps the newest import of each repository, the newest 32 exported positions, and the history since the start of an unfinished import of a commit. An import takes the files of an older, collected export from its commit, which need not be on a branch.
+
+| After `gc` | Result |
+| --- | --- |
+| The clone lacks the commit of a collected export. | Each file that the import would change is a conflict, unless the store has had its version since that export. Fetch the commit, or choose a side, which wins the whole file. |
+| The same, but the export is settled. | It is ignored. An export is settled once an import has seen upstream take it or a later one, or a side was chosen for it. If upstream takes more of it afterwards, that is upstream's own work. |
+| A collected export was made with a reader's token. | It is no merge base, so more conflicts may arise, and its branch cannot be continued. |
+| `import --replace`, or the import of a directory | A collected version counts as an agent's work, and so does an absent file that an agent may have deleted. |
+| `export --at` a collected position | It fails, and names the next tree that remains. |
+| `export --every` or `--per-tag` | Collected positions get no commit. That of a tagged tree gets the time of the oldest retained change. |
+| The last export of the branch was collected. | The branch continues, with a commit even if its tree stays the same. |
+
+Once the last exact import is collected, an export writes the whole tree, and an import that searches for a rename lists it.
+
+An export omits a redacted version with a warning: the commit has that path as its parent has it, or lacks it. `redact` does not change commits that exist.

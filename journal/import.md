@@ -27,3 +27,56 @@ One change at a time, and smaller changes, gained nothing clear; [isolation.md](
 
 Hashing the whole git tree would make every export cost as much as the first. The tree digest is a sum over files, so the export adds and subtracts the terms of what `git diff-tree` reports, starting from the imported commit. The check shares nothing with the differences that built the commit.
 An export of 100 changed files takes 157 to 290 ms in a tree of 50,000. The starting point is valid only if the store held exactly the commit, so an import into a store with other files gets the tag suffix `-mixed`, and its exports are verified from the empty tree.
+
+## Batches, pacing and modes
+
+An import that is too large for one change saves changes of up to 256 files or 1 MiB, deletions first. A terminal shows a progress bar.
+While other agents save, it slows to about the speed of one job, and it backs off when the cluster is overloaded.
+An import without `--replace` also finishes an interrupted one of the same commit that had it. If agents have undone every change of an interrupted import, the next one starts afresh.
+
+`import` fails once the cluster has had no leader, no resolver, or a shard or group of indexers that cannot serve, for `--timeout`. A slow transfer has no limit.
+
+Git LFS files stay pointers. A file with an obsolete mode, such as 100664, is stored with the usual one, and exported with its own unless it was edited.
+The store cannot hold an empty directory or a malformed mode, such as 040000, so an export lacks it and has another tree ID. The import warns, and names that ID.
+
+## The result as JSON
+
+| Field of `--json` | Meaning |
+| --- | --- |
+| `commit`, `position`, `tag` | The imported commit, and where the import is complete. |
+| `files`, `bytes` | What a merge writes. For a first import, a directory or `--replace`, the whole source. |
+| `saved`, `deleted` | The numbers of puts and deletions. |
+| `exact` | The tree at `position` is known to be the source's. |
+| `changes` | For `--dry-run`, each `path`, and whether it is `deleted`. |
+| `renames` | The `old_path` and `new_path` of each rename that carried an agent's edit. |
+| `resolved_conflicts` | The `path`, `reason` and `winner` of each conflict that `--on-conflict` decided. |
+| `removed_edits` | The `path` and `position` of each edit that `--replace` removed. |
+| `conflicts`, `unfinished` | The only fields with exit code 3: each `path` and `reason`, and whether a part of the import is stored. A conflict that `git merge` would not report has an `export_position`. |
+
+## Which files of a directory count
+
+`.git` and `.cutlog` are left out. So are ignored files, which a warning names; `--gitignore=false` includes them. If every file is ignored, the import fails.
+If a file, a directory, a file of rules or the git directory cannot be read, nothing is saved.
+
+| The directory is | The import takes |
+| --- | --- |
+| in a git working tree | what `git add .` would. Tracked files count, and so do the rules of parent directories, `.git/info/exclude` and `core.excludesFile`. A tracked submodule becomes its entry. Files outside a sparse working tree stay as they are stored, unless a file has replaced their directory. |
+| in a checkout | its tracked files and submodules, and the other files that it does not ignore or withhold. A submodule of another cluster's checkout is left out. Files outside its prefixes stay as they are stored. |
+| elsewhere | what its own `.gitignore` files allow. |
+
+An edited file that is marked `--skip-worktree` or `--assume-unchanged` has the version of git's index, with a warning, unless you pass `--gitignore=false`.
+The import runs no clean filter. So a marked file that has one counts as edited once its modification time changes, and is stored in git's filtered form. CRLF and Git LFS files are exempt.
+
+## A directory into a store that has files
+
+| The stored file | Without `--replace` | With `--replace` |
+| --- | --- | --- |
+| differs from the source's | error | overwritten |
+| is a file where the source has a directory, or the reverse | error | deleted |
+| is absent from the source | stays | deleted |
+
+Without `--force`, the import changes a path only if an import wrote its stored state, which may be a deletion, or if the agents' edits since then cancel out.
+That import must be of a commit, of this directory, unfinished, or the same agent's import of another directory. A file that an import merged with agents' edits counts as theirs.
+
+After an interruption, run the same command again. It skips the files that are stored and decode. Edits that agents have since made to finished files stay, unless they undo the import's change.
+If an agent writes a path that the running import has yet to write, the import fails and stays unfinished. Copy that work into the directory, and repeat the import with `--replace --force`.

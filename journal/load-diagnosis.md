@@ -38,3 +38,11 @@ time in it bounds its delay, without any shared clock. Markers now say whether t
 The last meeting can still be slow for one worker, and no protocol can tell the others in time. That worker exits, and worker 0 names it at the end.
 
 Reports reach worker 0 through the store, which needs no addresses or ports. If the cluster never recovers from the run, `bench merge` still works on the kept files.
+
+## What the status measures
+
+A node that has just failed is listed as soon as its connection breaks. A silent one is listed as degraded after 500 ms, and as down after 1.5 s, both for each 50 nodes. A broken link is listed after about 5 s.
+
+`MACHINE CPU` is the busy share of the processors on which the node may run, with the kernel and other processes; it needs Linux. `NODE CPU` is the process's share of them.
+The busiest node is the one whose requests wait longest, in steps of 100 ms, and among equals the one with the highest sum of both shares.
+In JSON, Go and Python these are `busiest_node`, and each node's `load`.

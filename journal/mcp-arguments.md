@@ -53,3 +53,15 @@ The connection now cuts the arguments out of a line before the SDK sees it, and 
 | `replace_all` with 3.7 million matches | | 0.9 s, 288 MiB |
 
 **A wrong turn.** To charge a read by its size, `read_file` first fetched the entry and then the content. 1,000 small reads took 1.2 s instead of 0.8 s. It now makes one round trip, and four reads run at a time.
+
+## The accepted forms
+
+| Sent | Read as |
+| --- | --- |
+| `null`; an empty string for a number, or for text that the `op` does not need | an absent argument |
+| `"12"` or `12.0` for an integer, `12` for `at`, `"true"` for a boolean | that value |
+| `.`, `./src` | the root, `src` |
+| one object, or a string of JSON, for `files` | the array |
+| a directory as the `path` of `read_history`, or a file as its `prefix` | the other argument |
+
+64 calls run at a time, with 400 MiB of requests among them. Saves are published in the order of their requests.

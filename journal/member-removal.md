@@ -66,3 +66,33 @@ of that node and boot: 42 ns and no allocation (`BenchmarkSignTail`, one run on 
 ## Not solved
 
 A closed segment whose end no disk holds stays uncut, and blocks its agent's outcomes and its shard's drains. It can remain from 1a5332c, or follow a `--force` that gave up the last copy.
+
+## Refusals and waits
+
+| Refusal | Remedy |
+| --- | --- |
+| `no spare log server is ready on a host that shard N does not use` | Add a log server on another host, and start it. |
+| `shard N has used up its tolerated loss: …` | Start the named member, or wait until it has copied the records. If it lost its disk while NAME is down, start NAME. |
+| `no other member of shard N runs` | Start one with its disk. |
+| `other repairs are under way` | Wait. |
+| `N log servers are draining from shard S, which is the limit` | Let one of those drains finish. |
+| `N of the other voting sequencers are ready, and the change needs M` | Start the other sequencers. |
+| `N voting sequencers would remain, and no spare is ready`, `no spare sequencer is ready` | Add a sequencer first, and start it. A voter that is down can be removed without one. |
+| `host H would run a majority of the sequencers` | Add and start a sequencer on another host first. |
+| `no other indexer is ready`, `no other gateway is ready` | Add one, start it, and open its port. |
+
+| The removal waits for | Remedy |
+| --- | --- |
+| `N open segments to be closed` | Wait. If it adds `which needs NODES`, start them: they may hold the only copy of a save. |
+| `NODE to copy N records of M segments`, `NODE to prove that it holds the shard's records` | Wait. If the numbers do not change, start the draining node, or repair the network. |
+| `NODE to supply the lost saves, or to prove that it lacks them`, `the members to copy lost saves that have returned` | Wait. |
+| `NODE to start, because it may hold the lost saves`, `NODE, which holds N unpublished saves of blocked agents` | Start a member on the disk that has the lost save. If NODE's disk is gone, or to give up those N saves, stop NODE and use `--force --accept-data-loss --assume-stopped NODE`. |
+| `NODE to be ready`, `NODES to catch up and vote`, `NODES to flush the newest cuts` | Start them, or remove them too. |
+| `NODE to run as only one process` | Stop `cutlog serve` on the machine that was replaced. |
+| `NODE to acquire N slots`, `a proof of the slots from NODES`, `NODE (at position N) to resolve the history` | Wait. Acquiring slots can take minutes. |
+| `another sequencer`, `another indexer to be ready`, `another indexer to join group N`, `another gateway to be ready` | Add or start one, and open its port. |
+
+`node remove --force` removes a log server that is down, whether or not it is draining, once its open segments are recovered and the shard's running servers have read every record.
+That takes longer with the shard's size: keep the command running. It is refused if that server may hold the only copy of a save.
+Add `--accept-data-loss --assume-stopped NAME` only if it is stopped and its disk is gone for good: acknowledged saves that no other member holds are lost.
+Stop it first. Two removed members that still run behind a partition acknowledge further saves, which are lost too.

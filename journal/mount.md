@@ -58,3 +58,9 @@ The differences across a million positions did not end within 7.8 s, so that cas
 The case still misses the target: it costs one listing for each cached directory, whatever the distance. A cheaper listing of differences, or `FUSE_NOTIFY_INC_EPOCH` (not in go-fuse 2.12), would fix it.
 
 One later run on 32 quiet cores: ready in 38 to 51 ms, 44 to 45 MiB idle, 306 MiB at the peak of a walk, and 54 to 64 ms for the sync across a million positions. After the walk, that sync took 3.2 s.
+
+## Small differences from a checkout
+
+- The owner's permissions that `chmod` removes from a directory return at the next mount, or when the kernel evicts it from its cache. They do not restrict `sync`.
+- A sync to an earlier position renews the mtime of every unedited file.
+- Files that were edited or renamed stay in `.cutlog/backing`, and each `sync` compares them.

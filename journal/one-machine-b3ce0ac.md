@@ -61,7 +61,7 @@ No run with 128 indexers held the rate: the best had 4,050 outcomes/s, and 2,500
 
 ## Saves, edits and builds
 
-[docs/performance.md](../docs/performance.md) has the flags. Runs are sorted by the cores that the host stole, in parentheses. All verified. Three series timed out before their build.
+[earlier-figures/one-machine.md](earlier-figures/one-machine.md) has the flags. Runs are sorted by the cores that the host stole, in parentheses. All verified. Three series timed out before their build.
 
 | Measure | 85212ec | b3ce0ac |
 | --- | --- | --- |
@@ -86,3 +86,24 @@ The first run of each commit reached the series' timeout after it had printed it
 | Servers' CPU for an edit, µs | 373, 374, 370 | 366, 358, 361 |
 
 A save without a read costs the servers about 13% more CPU than in the two better runs of 85212ec. That was not profiled.
+
+## Failover after the merged timeouts, in d47d5f4
+
+Commit db93ff6 preceded d47d5f4, which was never released, and is not in the history. Its [merged timeouts](late-is-not-dead.md#fewer-timeouts) are **not in the product.**
+
+The same benchmark ran for both commits side by side, three times. The worst run of db93ff6 is at most 6 ms slower than that of 85212ec, for every fault.
+
+| Node | Fault | Longest outcome, ms: 85212ec | db93ff6 |
+| --- | --- | --- | --- |
+| Log server | pause | 14; 11; 22 | 12; 14; 17 |
+| | kill | 14; 15; 16 | 13; 12; 17 |
+| Aggregator | pause | 10; 10; 17 | 12; 9; 16 |
+| | kill | 13; 9; 10 | 19; 13; 13 |
+| Indexer, with its resolver | pause | 862; 13; 851 | 112; 112; 112 |
+| | kill | 110; 12; 123 | 112; 110; 90 |
+| Sequencer leader | pause | 137; 143; 154 | 142; 139; 150 |
+| | kill | 26; 29; 22 | 30; 22; 28 |
+| Sequencer follower | pause | 13; 13; 10 | 12; 17; 12 |
+| | kill | 9; 67; 21 | 30; 65; 21 |
+| Gateway, with HTTP agents | pause | 270; 304; 267 | 258; 280; 273 |
+| | kill | 23; 50; 41 | 24; 30; 41 |

@@ -1,6 +1,6 @@
 # The call layer and the read tier on one machine
 
-The first timing of both, against 1a5332c and the campaign baseline 9d31af4. [docs/performance.md](../docs/performance.md) has the commands and the final figures, and
+The first timing of both, against 1a5332c and the campaign baseline 9d31af4. [earlier-figures/one-machine.md](earlier-figures/one-machine.md) has the commands and the final figures, and
 [performance-1a5332c.md](performance-1a5332c.md) the earlier ones. Each series ran on a new virtual machine, and every run that completed verified. Most figures are single runs.
 
 ## The burst had regressed fifty times

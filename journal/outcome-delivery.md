@@ -68,3 +68,21 @@ An indexer no longer holds a `QueryChange` until its change is published. That n
 
 A review found the changed tests as strict as before. `TestQueryWaitsForItsChange` went with that wait, and its successor keeps both responses. The test with the slots down now needs
 every outcome while they stay down, and the simulator's group outage has lost an exception.
+
+## Scans while a group is down, in d47d5f4
+
+Written and measured in d47d5f4, which was never released. The shared rule for outages is in the product. **The reuse of an earlier scan is not,** because it does not help losers that each name another path.
+Scans leave [summaries](bugs/deferred-winners-blocked-the-history.md) instead, and [end after 2²⁰ positions](catalog.md#winners).
+
+Receipts that took over 1 s started a scan of the history, so slow indexers loaded the resolvers. Receipts and winners now share one rule: the scan starts at an outage, and races the slots.
+
+With a group and the leader down, HTTP outcomes once fell from 110/s to 10/s as the history grew. A scan for a winner ends at the path's last deletion, or its directory's creation,
+and so read the whole history for each collision with an old directory, and for each path that never existed. A scan now ends where an earlier one for the same path began.
+Blocks read for one such outcome (`TestScansForTheSamePathsDoNotGrowWithTheHistory`):
+
+| Blocks in the history | Before | Now |
+| --- | --- | --- |
+| 8,200 | 8,196 | under 4,106 |
+| 16,400 | 16,390 | under 4,106 |
+
+The first scan for a path still reads everything, and so does each for a directory of more than 1,024 files. The run with HTTP was not repeated, so this is a cause of such a fall, and perhaps not the only one.

@@ -26,11 +26,11 @@ An edit then loses once to the queue, and its second attempt has a normal window
 
 ## Changes
 
-1. A read of a cached file, and every read of a rebase or a repeated update, [passes the backlog](../docs/internals/rpc.md#admission).
+1. A read of a cached file, and every read of a rebase or a repeated update, [passes the backlog](../internal/rpc/admission/doc.go).
    At first passing reads had strict priority. All clients' initial credit then delayed other calls by seconds (head queries: p99 5.7 s), so every third start is now a normal turn.
 2. A node is suspect only if another overtook it in under half its time. In a late group each loser was suspect, was hedged free of the budget after 20 ms, and stayed silent because its calls were cancelled.
    The small cluster below cancels 2 to 3% of its reads either way, so this gain is not measured.
-3. The read after a conflict receives only deltas. The documents already said so, but [that change](unreleased/slow-clients.md) had not been released, and a small cache evicted the base first.
+3. The read after a conflict receives only deltas. The documents already said so, but [that change](delta-bases.md#a-client-that-is-short-of-processor-time) had not been released, and a small cache evicted the base first.
    Its gain there was 53 to 25 KB for an outcome. The generator's agents also no longer share one process's limit on bases; on 100 servers their saves had grown from 2.9 to 5.3 KB.
 4. A read copies content into reused buffers. Those copies were 37% of an indexer's allocations.
 
@@ -53,7 +53,7 @@ With `--rebase` and a burst of 400/s, marking the rebase's reads took the edits 
 
 It was reproduced with the servers on two cores and the generator on two, at 300 and then 1,000 saves/s: 29% within 1 s, and no recovery until the load ended.
 **The generator was saturated, not the servers.** It used 1.8 cores, or 4,500 µs for a save against 2,200 without overload. Merges were a fifth of its and the indexers' samples, and `linediff.newMergeSide` most of that.
-Its run queue lies between each read and its save, so a late generator loses more conflicts, and has more to merge. Real agents do not share a processor, but many in one saturated process would do the same. This is not fixed.
+Its run queue lies between each read and its save, so a late generator loses more conflicts, and has more to merge. Real agents do not share a processor, but many in one saturated process would do the same. [This is not fixed](saturated-client.md#with---rebase).
 
 ## Where an indexer's time goes
 

@@ -4,7 +4,7 @@ These were the three performance pages before the call layer and the read tier. 
 
 ## Performance of saves
 
-See also [reads and isolation](../docs/performance-reads.md), [faults](../docs/performance-faults.md), [checkouts and git](../docs/performance-checkouts.md) and [many machines](scale-f114ce4.md).
+See also [reads and isolation](earlier-figures/reads.md), [faults](earlier-figures/faults.md), [checkouts and git](earlier-figures/checkouts.md) and [many machines](scale-f114ce4.md).
 
 Unless noted, the figures are from one Firecracker virtual machine that ran nothing else: 32 AMD EPYC cores, 125 GB, one virtio disk with ext4, loopback without TLS. The default `cutlog dev` cluster
 has cores 0 to 15 and the load generator the rest. Three figures in a cell are three rounds, in which cutlog alternated with the peers. Every cutlog run verified.
@@ -21,7 +21,7 @@ With 4 cores stolen the p99 at 20,000 saves/s was 40 to 45 ms, and with 8 or mor
 
 ![p99 latency against offered load](latency.svg)
 
-Each point is a run, and the lines join the medians. `scripts/plot_latency.py` draws [latency.csv](latency.csv).
+Each point is a run, and the lines join the medians. An earlier `scripts/plot_latency.py` drew [latency.csv](latency.csv).
 The baseline is [the first complete version](baseline.md), measured on another virtual machine of the same type.
 
 The table has the highest tested rate with a p99 of at most 100 ms, in runs of 5 s. The goals, ten times the best peer's rate at a tenth of its CPU, are **not met**.

@@ -60,3 +60,19 @@ In 1,500 seeds of `TestRepair`, three more failures were the simulator's own: a 
 Each of the 16 mutants fails within 170 seeds.
 
 Test clusters now repair only if they ask for it. Otherwise a test that keeps a group down would depend on the speed of its machine.
+
+## The resulting rules
+
+The cluster replaces a node that has been down, or without a usable disk, for 30 s (`serve --replace-after`). A nearly full disk counts too, except a log server's. `serve --replace-after 0` turns repair off.
+
+| Failure | With spares | Without |
+| --- | --- | --- |
+| one or two log servers of a shard | They copy the shard. | New saves go to other shards. With an archive, and while half of the shards are healthy, the shard is retired after 60 s: its survivors become spares, and three spares form a new one. |
+| a voter, resolver or aggregator | One takes over. | The others carry on. |
+| an indexer | One joins its group. | After 60 s the other indexers regroup, unless more than a quarter are down. |
+| a whole group of indexers | They load its slots. | The other groups load them, unless one has a nearly full disk. |
+| a spare, or a gateway while others run on two hosts | After 60 s it counts as replaced. | The same. |
+| a zone, of three or more | They take over in the other zones. `status` lists what then depends on one zone. About a minute after the zone returns, its nodes take their duties back. | The other zones carry on. |
+
+A replaced node that comes back deletes its data, which the others have proved to hold, and rejoins as a spare under its name. Until then `status` names it in a line of its own. `cutlog node remove NAME` makes its removal final.
+A node that fails repeatedly gets a duty only after a longer and longer time of health. At most four shards are copied at a time, each at up to 64 MiB/s.

@@ -60,7 +60,7 @@ Four runs of `burst` on 2 cores, each build with those above it. Cells are range
 | Change | Quantity | Before | After | Kept |
 | --- | --- | --- | --- | --- |
 | Equal workers share all stages; both of 2 cores take a backlog | saves/s | 127,000 to 153,000 | 163,000 to 179,000 | yes |
-| A clock cache of agents by log ID, for an LRU list by name; [preallocated rings](unreleased/burst.md#a-ring-that-grew-by-append) | the recent outcomes | 0.87 to 1.02 | 0.17 to 0.33 | yes |
+| A clock cache of agents by log ID, for an LRU list by name; [preallocated rings](burst.md#a-ring-that-grew-by-append) | the recent outcomes | 0.87 to 1.02 | 0.17 to 0.33 | yes |
 | A feed message's rows are prefetched, and copied once | the flush of the feed | 0.36 to 0.62 | 0.10 to 0.16 | yes |
 | The rule prefetches logs, and files at a fixed distance | the rule, over parsing | 1.14 to 1.31 | 1.08 to 1.31 | **no** |
 | The ordering looks up 32 segments before it uses any | reports and cuts | 0.96 to 1.08 | 0.64 to 0.76 | yes |

@@ -49,3 +49,12 @@ Longer histories and a source over a network were not measured.
 
 - With one sequencer and an archive, a new cluster took 10 s to start. Empty slots wait for a heartbeat's acknowledgement to learn that there is no checkpoint, and any other message resets the count that asks for one.
 - The mutant of a purge that returns early first seemed caught, by a timeout. The cause was the simulator's model: each of eight groups collected with a chance of 0.4, and all had to in one attempt.
+
+## The resulting rules
+
+Only the time for which the cluster runs counts. An object is deleted one to two hours after the last point that names it is gone.
+`gc` and a retention leave the restore points whole. `gc --now` and `redact` replace those that have the content by one new point.
+
+If the copy into the new archive takes more than 20 s (`--restore-copy-timeout`), the cluster starts, and copies the rest while it serves.
+**Keep the old archive until `cutlog backup` succeeds in the new cluster.** Until then every node needs access to it, and none trims.
+If you abandon such a restore, delete its object under `pins/` in the old archive. A read-only source, or a `file://` one on several hosts, is copied whole before the start.

@@ -3,7 +3,7 @@
 ## Problem
 
 `revert` restored whole files. Any later edit of a file, even 30 lines away, left that file out, and `--force` dropped the edit. On a real repository, `revert --agent` restored 0 of 3 files.
-Because it left files out, it could undo half of a move. About 800 lines guessed moves by similarity ([revert-dependencies.md](revert-dependencies.md), and the `bug-revert-*` entries), and three known cases still lost text.
+Because it left files out, it could undo half of a move. About 800 lines guessed moves by similarity ([revert-dependencies.md](revert-dependencies.md), and [the bugs of revert](bugs/README.md#revert)), and three known cases still lost text.
 
 ## What is atomic
 
@@ -88,3 +88,38 @@ The model (`TestRevertModel`) has edits, renames, moves in one or two changes, r
 | the same, with another agent's edit after each change: 10,000 merges in sequence | 5.8 |
 
 The last case grows with the file's size, because each step reads two versions and compares the whole file.
+
+## The resulting rules
+
+| `reason` | Conflict | With `--force` |
+| --- | --- | --- |
+| `overlap` | A later change edited the reverted lines, or adjacent ones. | Those hunks get the revert's side. |
+| `removed` | A later change removed the reverted lines, or the file. It may have moved them, and renames are not followed. | The text stays wherever it went. A file that was only edited returns. |
+| `edited` | A later change edited a file that the revert would delete. | It is deleted. |
+| `unmergeable` | A later change edited a binary file, a symlink, a submodule, a file with the attribute `-merge`, or an unreadable version. | It gets its earlier content. |
+| `reapplied` | A later change undid a part of an earlier revert of the same edits: some lines of a hunk, or only some files. | It is reverted again. |
+| `repeated` | A later change added text that an earlier revert of the same edits removed, at another offset: a whole hunk, or a line that the file then lacked. | The conflict stays until you remove that text. |
+| `collision` | A path would be both a file and a directory. | The conflict stays. |
+| `unsavable` | The earlier version was redacted or does not decode, or the result is not allowed in a new change. | The conflict stays. |
+| `contended` | Other agents saved the file during each of 100 attempts. | The conflict stays. |
+
+The execute bit merges apart from the content. `merge=union` is ignored, because it would keep the reverted lines.
+
+`--no-commit` writes nothing if the checkout lacks a selected change, or if a path has a local edit, is a submodule or is outside the checkout.
+Nor does it restore a file that is ignored, by the current rules or the restored ones. A revert without `--no-commit` does.
+
+A revert is one change, unless it exceeds the limits of one. It then saves new files first, edits next, and deletions last; only a deletion that frees a path precedes its put.
+Every file is merged before the first change is saved. If a concurrent save then conflicts, the changes that were saved stay, and are listed.
+
+Run an interrupted revert again to complete it. Each of its changes has a last line such as `Cutlog-Reverts: a17 101-9002`, and a later revert skips the edits that this names.
+It reads only the lines of its own agent, so keep `--as` (default `$CUTLOG_AGENT`, or `revert`). A file's edits count again once any later change undoes a hunk of that revert, or adds one of its lines again between the same lines.
+If they were edited since, that is a conflict. Text that shares no line with them is a new edit.
+
+## The result as JSON
+
+| Member | Contents |
+| --- | --- |
+| `positions` | the saved changes |
+| `files` | `path` and `op` of each file that was saved or written or, if `dry_run` is true, would be |
+| `edited_since` | the conflicts: `path`, `reason`, the `agent` and `position` of the last other edit, and `markers` if those were written |
+| `already_reverted` | `path`, and the `position` of the earlier revert |

@@ -48,7 +48,7 @@ wait for progress still needs 200 more outcomes than had been offered, and the h
 
 | Finding | Reason |
 | --- | --- |
-| The table of [performance-faults.md](../docs/performance-faults.md) predates the second round of [save-path.md](save-path.md), and the long-history table predates the location cache. | They need a quiet machine. |
+| The table of [performance-faults.md](earlier-figures/faults.md) predates the second round of [save-path.md](save-path.md), and the long-history table predates the location cache. | They need a quiet machine. |
 | The simulator never opens with `previous_epoch`. | The sequencers' rule did not change. The writer, the gateway and the Python client each have a test. |
 | Python's read of the epoch has a timeout of its own, so `open_agent` can take twice `timeout`. | It is bounded, and needs two outages in a row. |
 | `errStaleLocation` would escape from `ReadHeader` or `ReadRecord` after a `ReadBody` of the same record with the same reader. | No caller mixes them, and the answer would be "unknown". |

@@ -1,7 +1,7 @@
 # A revocation counts only what a node or the operator has stated
 
 **Problem.** `token revoke` exited 0 while a node accepted the token, in three known cases: a firewall that sends resets, a port that no responding node knew, and a silent removed node.
-Each came from [inferring that a node is stopped](bug-revoke-takes-a-running-node-for-stopped.md). Reading the code showed three more inferences:
+Each came from [inferring that a node is stopped](bugs/revoke-takes-a-running-node-for-stopped.md). Reading the code showed three more inferences:
 any 503 counted as a starting node, any 401 as the refusal of an own token, and a node that was healthy afterwards as one that the leader had waited for.
 
 **Rule.** Every node has confirmed, has acknowledged its removal, or is named in `--assume-stopped`. A confirmation is a 200 whose body names the node, so no failure and no other server can pass for one.

@@ -36,3 +36,24 @@ That cannot work for `admin.token`, which exists before any history: with the sa
 Nodes write the record, `token revoke` adds it to the operator's directory, and the first leader of a history commits its host's record with the history ID.
 It is one empty file for each ID, because several processes of a host write it. An offline token does return if no copy of the credentials has the record,
 for example if the data was deleted before this release ever ran on it.
+
+## The resulting rules
+
+A node that starts cannot know whether its disk is current. It responds to tokens with 503 until it has this evidence:
+
+| Evidence | Tokens are accepted for |
+| --- | --- |
+| the list of revocations from the leader, or from a node that has had it since its own start and knows of no further revocation | everything |
+| the newest list among a majority of the voting sequencers | status, metrics and `node override-gate` |
+
+If you delete the data and bootstrap again with the same credentials:
+
+| Token | In the new cluster |
+| --- | --- |
+| created by the running cluster | invalid, because it is bound to the history ID |
+| signed offline (`admin.token`, `--cluster-dir`), or by a release without history IDs | valid, unless it was revoked |
+
+For the second row, each node records revocations beside its credentials, in `revoked-tokens-v1/`: one empty file for each token ID.
+If no host that responds can write that file, `token revoke` exits 1. With read-only credentials, create the file yourself and repeat the command.
+`token revoke` also records them in the directory that `cluster init` wrote, if the CA file is in it or `--cluster-dir` names it.
+The sequencers adopt the record of every host, also after a restore. Keep that record whenever you copy credentials. If no copy has it, run `cluster init` for new keys.

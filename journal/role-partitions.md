@@ -57,3 +57,26 @@ One HTTP agent on loopback, retrying on one gateway, which is the one cut off in
 | aggregators from log servers | 1.02, 1.03, 1.03 | 1,103 to 1,109 |
 
 The last row stays slow on purpose. A log server reports to the indexers only after a tail has waited a second, so that ordinary lag adds no load to them. None of this was measured under load.
+
+## The resulting reactions
+
+| Cut off | Reaction, within a few seconds |
+| --- | --- |
+| a gateway, from the log servers, the indexers or the leader | A gateway that reaches them takes over its logs, and gets its requests by relay. Requests in flight get 503. |
+| each gateway, from a different group of indexers | Each reads the slots that it misses through another. |
+| the leader, from resolvers, a group of indexers, log servers or gateways | It yields to a sequencer that reaches more of them. |
+| every resolver, from the indexers or from a shard and its aggregators | After about 10 s, an indexer resolves instead. |
+| both aggregators of a shard | The log servers report to the resolvers. The first outcomes take about a second longer. |
+| one indexer or log server | Clients use the others. |
+
+Each node probes the nodes that it dials now, or would dial after one failure. It probes five a second, in turn, so with 100 of them a broken link is listed up to 20 s later.
+The sequencers use the heartbeats instead, and list a link that is broken in either direction.
+
+| Role | Must reach, besides every sequencer |
+| --- | --- |
+| `sequencer` | every node |
+| `logserver` | its shard's other servers and aggregators, and the resolvers |
+| `aggregator` | its shards' members, and the resolvers |
+| `resolver`, embedded or not | every log server, aggregator, resolver and indexer |
+| `indexer` | every log server and resolver, and its group |
+| `gateway` | every log server, resolver, indexer and gateway |

@@ -8,7 +8,7 @@ When cuts were late, all tails were repeated to the node that was slow.
 
 ## Decisions
 
-[The ledger](../docs/internals/messages.md#rounds) has the formulas.
+[The doc comment of `protocol`](../internal/protocol/doc.go) has the formulas.
 
 - **Only the cut takes a whole round.** A report takes half and a merge a quarter ([later half](resolver-cpu.md)), unless their receivers need more. Log servers space their flushes instead of their reports,
   so a record waits once, and the flushes are saved too. The spacing for a [light load](light-load.md) stays, because it has its own measured gain.

@@ -11,7 +11,7 @@ Three tests in `test/failover/broken_writer_test.go` fail at 85212ec:
 
 ## Decision
 
-Every tail carries a running hash of its segment; [logserver.md](../docs/internals/logserver.md#running-hashes) has the rules. The alternatives below were reasoned about, not built.
+Every tail carries a running hash of its segment; [the doc comment of `replica`](../internal/server/logserver/replica/doc.go) has the rules. The alternatives below were reasoned about, not built.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

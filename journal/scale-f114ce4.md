@@ -1,7 +1,7 @@
 # Many machines, before the read tier
 
 All runs used virtual machines with 4 GiB of memory a core, and TLS. Their network is tunnelled: a round trip takes 2 to 5 ms, a packet costs about 100 µs of CPU,
-and processors differ by up to a factor of two. Every history was verified. Figures are from commit f114ce4 unless noted, when indexers also resolved, and the agents did not read. [The campaign load](../docs/performance-campaign.md) has those of the present read tier.
+and processors differ by up to a factor of two. Every history was verified. Figures are from commit f114ce4 unless noted, when indexers also resolved, and the agents did not read. [The campaign load](earlier-figures/campaign.md) has those of the present read tier.
 [The journal](scale-runs.md) has the earlier runs and what was tried.
 
 ## 300 log servers

@@ -7,7 +7,7 @@ and first sorted the new names of each memory table, which copies its whole orde
 
 ## Decision
 
-Each local table of rows ends with [a summary](../docs/formats/slots.md#tables): a Bloom filter of its directories and, in a layer, the keys of its writes again, in up to 128 chunks of positions.
+Each local table of rows ends with [a summary](../internal/server/indexer/slotstore/doc.go): a Bloom filter of its directories and, in a layer, the keys of its writes again, in up to 128 chunks of positions.
 A memory table links the names of each directory, and lists its writes by position. All of it is derived while a table is written. So purges, merges and copies needed no change,
 the manifest and the archive keep their formats, and a table without a summary is scanned as before.
 

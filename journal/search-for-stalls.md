@@ -28,7 +28,7 @@ An open-loop backlog takes the outage times rate / (capacity - rate) to drain. T
 
 ## Go clients past capacity
 
-[The original](overload.md#not-solved) was 61 to 81% of the rate of a 12 s run. Its [command](../docs/performance.md#overload) was repeated three times. These are the means, in outcomes/s.
+[The original](overload.md#not-solved) was 61 to 81% of the rate of a 12 s run. Its [command](earlier-figures/one-machine.md#overload) was repeated three times. These are the means, in outcomes/s.
 
 | Offered/s | 0 to 6 s | 6 to 12 s | 12 to 18 s | 18 to 24 s | 24 to 30 s | 30 to 36 s |
 | --- | --- | --- | --- | --- | --- | --- |

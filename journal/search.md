@@ -96,7 +96,7 @@ against 27 to 203 ms without searches: this machine cannot show a factor of 1.5.
 
 ## On 32 quiet cores
 
-One run at 500,000 files and 2,000 saves/s; docs/search.md has its main figures. The index took 485 MB at first, and 948 MB after the loads.
+One run at 500,000 files and 2,000 saves/s. The index took 485 MB at first, and 948 MB after the loads.
 
 | Load | Servers' CPU in 11 s | Save p99 | Search median, p99 | Work for each search |
 | --- | --- | --- | --- | --- |
@@ -108,3 +108,13 @@ One run at 500,000 files and 2,000 saves/s; docs/search.md has its main figures.
 | 95 agents, and 5 that scan | 300 s | 61 ms | 6.2, 8.2 s | 1.1 s |
 
 The saves' p99 under 100 agents misses the goal of 1.5 times against the quieter baseline. Both baselines ran with a loaded index, so the cost while nobody searches is still unmeasured.
+
+## Single searches on those cores
+
+| 500,000 files, 5.6 GB | Time | Work on the indexers |
+| --- | --- | --- |
+| the first search | 3.3 s | 53 s |
+| a rare identifier; ripgrep takes 0.66 s | 0.06 s | 0.6 s |
+| no literal; ripgrep takes 0.81 s | 1.2 s | 26 s |
+| a rare identifier each second, beside 2,000 saves/s | 0.12 s, at most 0.62 s | 1.4 s |
+| the same from 100 agents without a pause | 2.3 s, and 4.7 s at p99 | 0.3 s |

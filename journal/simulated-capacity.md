@@ -10,7 +10,7 @@ The simulator could not show it, because its nodes were infinitely fast.
 A node has one processor, which charges for each message and byte, for resolving, and for reads of the history. Connections keep their order.
 A seed has 30 agents. It first counts the bottleneck's work at 150 saves/s, and then draws service times that make it 90% busy at that rate.
 A byte therefore costs hundreds of times its real time or more. **The model finds work that slowness adds; it does not predict real rates.**
-[docs/testing.md](../docs/testing.md#overload) has the checks.
+[simulator-coverage.md](simulator-coverage.md#overload) has the checks.
 
 | First version | What went wrong | Now |
 | --- | --- | --- |

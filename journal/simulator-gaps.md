@@ -90,3 +90,16 @@ Two changed tests were reviewed. `TestGroupThatIsCutOffServesNothingStale` is as
 
 "An indexer denies a change whose outcome it has sent" needs a query without a leader, just after an outcome has overtaken the feed. It was the last of 149 mutants still searching, after 7 minutes,
 and each change of the draws can move its first failing seed past 20,000. `TestMutationOfTheServedPositionIsCaught` requires a scripted test to catch the same mutant.
+
+## Mutants that only seemed to be caught
+
+A mutant counted as caught if any seed failed. Two mutants of the repair both "failed" at seed 939 of `TestRepair`, with the same message, and so did the unchanged code.
+That seed counted one replacement twice, because a slow drain lasted for two cycles of a flapping node. The two mutants had really survived the seeds before it, and a third ran into the timeout of 10 minutes.
+
+- Each mutant's failing seed now also runs without the mutation, and must not give the same failure.
+- Those three have scripts, which take under a second. Two need a group that is left with one member or one zone, and the third a retired shard with three spares.
+- Scripts also catch the mutants of the retirement's check of the archive, and of what a collection keeps for imports and exports. The simulator has no tokens, so the log server's unit test catches the two mutants of their limits.
+
+The first script for the archive's check caught nothing. It lost every object, so the next checkpoint failed and found the loss. With one lost layer, the rebuild still finished within the 100 ms between two of the script's checks.
+
+Seed 1658 of `TestSeeds` was the simulator's bug too. A replaced node rejoined after the backup, so the restore had no disk for it. The backup now waits for a rejoin that has begun, and no other begins.

@@ -70,3 +70,14 @@ Now all slots of a lost group with a draining member go to groups with a running
 
 Three of 100,000 seeds found that a regrouping can stop the only current resolver: a fourth indexer resolves only while the first three share a group.
 Each proposed view now keeps a displaced resolver as a substitute, unless the regular ones have proved their history.
+
+## Groups and resolvers today
+
+The files are spread over 1,024 slots. Indexers on distinct hosts form up to 16 groups of two, and beyond that groups of three. In three or more zones every new group has three, in distinct zones. Each group stores an equal share of the slots. An indexer
+without a partner is a further member of a group. When you add or remove indexers, the leader forms or dissolves groups and moves slots, while reads continue.
+
+The first three indexers also resolve conflicts; if they share a host or a group, so does one outside it.
+They do so unless the cluster has resolver nodes: `cluster init --resolvers 3`, or `node add --role resolver`.
+An added resolver is a spare until it has caught up. The first ones take over once two of them, on distinct hosts, have. When the last is removed, the indexers resolve again.
+If all resolvers are down for 10 s, a running indexer rebuilds the history from the log servers, and resolves until they are back or replaced.
+So if every indexer and resolver is lost, add and start new ones, and then remove the old ones.

@@ -4,7 +4,7 @@
 
 An indexer of 2 cores owns about 11 slots. In a burst it ingests 10,000 puts a second with their content, and serves 5,000 reads and its share of a build.
 A slot must be movable as files, a build must cost the same after a night as after a minute, and content must not fill the disk.
-[The format](../docs/formats/slots.md) is the result.
+[The format](../internal/server/indexer/slotstore/doc.go) is the result.
 
 ## Design
 

@@ -62,3 +62,41 @@ That half is now `test/syncs`, whose neighbours mostly wait. The two model tests
 
 `TestPythonClient` gave all Python tests together the three minutes that are meant for one wait. They take 55 s alone, and took 160 s and over 180 s beside other packages, the second time on a host that withheld a third of the CPU.
 That asserted speed. Each file now has the timeout, on the same cluster and in the same order, and must run at least one test.
+
+## Splitting three packages again
+
+The suite had not run on two cores for many changes. Pairs of packages ran under `taskset` on two cores of a shared machine, with only Go, git and the base system.
+Each figure is from one run. Compilations shared those cores, so the wall times are too high.
+
+| Package, before | Beside | Wall time | Note |
+| --- | --- | --- | --- |
+| `test/promises` | `test/faults` | timeout at 600 s | About 120 s built the binary. Its parallel tests had not begun. |
+| `test/faults` | `test/promises` | timeout at 600 s | About 120 s built the binary. Fewer than half of its clusters had run. |
+| `slotstore` | `test/retention` | stopped at 472 s | 80 of 99 tests had ended, after 226 s of CPU time. |
+| `test/retention` | `slotstore` | 528 s | About 150 s built the binary. It was not split. |
+| `test/campaign` | four others, at first | 597 s | This run had three cores. |
+
+- `test/campaign` became `campaign`, `exports`, `imports` and `merges`.
+- `test/faults` became `faults`, `outages`, `disks`, `rebuilds`, `repairs`, `benches` and `resources`.
+- The three longest tests of `test/promises` have subpackages. They keep their names, from which their seeds are derived.
+- The slot store runs at most one seed for each core by default, so six cores run all six.
+
+Fewer faults on small machines would have been a smaller change, but that changes a fault test's workload.
+
+Afterwards `test/disks` took 132 s. `test/promises/largecluster` took 291 s, and `test/merges` beside it 431 s, with 176 s of CPU time.
+The first runs about 30 processes, so it takes most of both cores from any neighbour. The whole suite was not run on two cores.
+
+Seven further pairs then ran at once, on one disk and a host that withheld up to a quarter of the CPU.
+`imports` took 468 s, `failover` 484 s, and `campaign`, `exports` and `resources` about 370 s each. The other new packages but `faults` took under 6 minutes.
+The simulator was stopped at 514 s. With fewer seeds below eight cores, it took 192 s alone on two.
+
+Two tests failed, and are not fixed:
+
+- `TestNoSaveDependsOnOneNode/logserver` had 127 outcomes a second for 400 offered saves. Its backlog outlasted the drain timeout. `test/faults` was stopped at 515 s.
+- `TestMoreAgentsThanDescriptorsAllSave` failed again, now after `Dial`'s 30 s. So the change below is not enough.
+
+## A first request that the gateway evicted
+
+`TestMoreAgentsThanDescriptorsAllSave` failed once in the run above: `Dial` returned EOF from a gateway at its connection limit.
+Such a gateway evicts a connection that was silent for 1 s, but `Dial` repeated only an attempt that had taken 2 s. Both now use `transport.MinIdleTime`.
+That cause was inferred from the code. The gateway does not log evictions.

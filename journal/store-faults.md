@@ -2,7 +2,7 @@
 
 Several bugs were a fault that one store handled and another did not, so a model went through all pairs.
 **Run** means an injected fault in a test, or real processes. **Read** means only that the code was read.
-A cell that was wrong says **fixed**, and names its test. The `bug-*.md` files have the causes.
+A cell that was wrong says **fixed**, and names its test. [The bug entries](bugs/README.md#disks-and-stores) have the causes.
 
 | Store | Failed flush, then restart | Read error | Deleted or replaced while open | Older copy over newer files | Copy of another history or node | Power loss after creation |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -16,7 +16,7 @@ A cell that was wrong says **fixed**, and names its test. The `bug-*.md` files h
 | Cluster file, keys, tokens | Run, **fixed**: `TestFailedFlushKeepsTheOldContent` | Read: the start fails with the path and the error | Read: only a start reads them | Read: the committed view supersedes the file, and revocations are only added | Read: another cluster's ID is refused | Run, **fixed**: `TestClusterFilesAreNotWrittenInPlace` |
 
 `EUCLEAN` and `EBADMSG` were injected only into the resolver. All stores take their list of errors from `disk.IsDamageError`.
-The markers are those of [bug-old-history-overwrites-cluster.md](bug-old-history-overwrites-cluster.md). They tie a store to a history, and a whole data directory to a node.
+The markers are those of [bugs/old-history-overwrites-cluster.md](bugs/old-history-overwrites-cluster.md). They tie a store to a history, and a whole data directory to a node.
 
 The runs on real processes applied four faults to each of `raft`, `log`, `index`, `slots` and `resolver`: a deletion under load, and an older copy over a running node,
 a stopped one, and one that had been rebuilt. Each then restarted the node, stopped one of its peers, and compared every file and receipt.

@@ -23,3 +23,17 @@ The rejected options were not built. Times from the change of the URL to the ren
 
 Two cases needed more than `cutlog show` does. A loser's page resolves only the bases of its own 20 files, but a locator's offset depends on all earlier operations, so it comes from the whole change.
 The oldest retained change has no tree before it, so its base is labelled as not retained instead of failing the view.
+
+## URLs and limits
+
+| URL | View |
+| --- | --- |
+| `/` | health, load, latency, the most contended files and the newest changes |
+| `/#history?agent=&path=&prefix=&status=&to=` | the matching changes, newest first; `status=conflict` lists the conflicts |
+| `/#change?position=&path=` | a change's patches, 20 files at a time. For a conflict, the losing save and the winner's version are each compared with the loser's base. |
+| `/#tree?path=&at=` | a directory at a position or tag, 200 entries at a time |
+| `/#file?path=&at=` | a file with its history; `change=POSITION` in place of `at` shows what a losing change saved |
+
+Lists refresh by themselves, except while the pointer or the focus is in them. A page with `status` searches 5,000 changes, and "Older" continues.
+The page shows a file's first 256 KiB or 5,000 lines, and compares text files of up to 512 KiB; "Download" gets any file whole.
+Times are the writer's clock, in the browser's time zone. A byte that is not UTF-8 appears as `\xff`.

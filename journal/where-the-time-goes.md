@@ -84,7 +84,7 @@ The model in [overloaded-group.md](overloaded-group.md) predicted a recovery in 
 
 **What stands in the way is packets, not bytes or computing.** Reads sent half the bytes (1.7 GB/s instead of 3.2), and the indexers' share for the network did not fall: 35% before, 37% after.
 Of a save's 2.56 ms in the burst, 0.73 are computing, and 1.83 are system calls and the network for 25 packets, where 11.4 are needed. The servers are thus 2.6 times above the limit.
-Each agent has its own connections, so nearly every request and response travels alone, with TCP's acknowledgements. Only sharing connections batches them. **The campaign through proxies was not run at this size, and is the next measurement.**
+Each agent has its own connections, so nearly every request and response travels alone, with TCP's acknowledgements. Only sharing connections batches them. [Later runs](hundred-servers.md) have other sizes, and an inconclusive one through proxies.
 The second obstacle is that slots are divided equally, so the slowest group sets the rate of all: the median indexer was 83% busy, and the busiest 99%.
 
 ### The fleet, on the same cluster

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures a cluster with an archive under a scaled campaign. docs/operations.md explains the figures."""
+"""Measures a cluster with an archive under a scaled campaign. journal/disk-budgets.md explains the figures."""
 
 import argparse
 import json
@@ -11,11 +11,13 @@ import threading
 import time
 import urllib.request
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Iterator
+from contextlib import ExitStack
 from itertools import chain
 from pathlib import Path
 from typing import Any
+
+from dev_cluster import measure_directory, repeat_in_background
 
 Report = dict[str, Any]
 CAMPAIGN_RATE, CAMPAIGN_AGENT_COUNT, CAMPAIGN_FILE_COUNT = 20_000, 4_000, 2_000_000
@@ -24,33 +26,6 @@ CAMPAIGN_FLAGS = ("--profile", "campaign", "--followers", 2)
 # Even an idle checkpoint adds some bytes.
 SETTLED_GROWTH_BYTES = 1 << 20
 STORING_ROLES = ("logserver", "indexer", "resolver", "sequencer")
-
-
-def measure_directory(directory: Path) -> int:
-    """Returns the allocated bytes. du fails on files that are deleted meanwhile, but still prints the sum."""
-    return int(subprocess.run(["du", "-s", "-B1", directory], capture_output=True, check=False).stdout.split()[0])
-
-
-@contextmanager
-def repeat_in_background(work: Callable[[], object], pause_seconds: float) -> Iterator[None]:
-    is_stopping, failures = threading.Event(), []
-
-    def repeat_work() -> None:
-        try:
-            while not is_stopping.wait(pause_seconds):
-                work()
-        except (OSError, subprocess.SubprocessError) as error:
-            failures.append(error)
-
-    thread = threading.Thread(target=repeat_work)
-    thread.start()
-    try:
-        yield
-    finally:
-        is_stopping.set()
-        thread.join()
-    if failures:
-        raise failures[0]
 
 
 class Cluster:

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws journal/latency.svg from journal/latency.csv. Run it from the repository's root."""
+"""Draws docs/latency.svg from docs/latency.csv. Run it from the repository's root."""
 
 import csv
 import math
@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 SIZE = 'width="730" height="380"'
 LEFT, RIGHT, TOP, BOTTOM = 60, 690, 40, 330
-RATE_RANGE, LATENCY_RANGE = (3_000, 250_000), (5, 2000)
+RATE_RANGE, LATENCY_RANGE = (4_000, 50_000), (10, 1500)
 COLORS = ["#0072b2", "#777777", "#d55e00", "#009e73"]
 
 
@@ -27,14 +27,14 @@ def get_y(latency: float) -> float:
 
 
 def draw_axes() -> Iterator[str]:
-    for rate in (5_000, 10_000, 20_000, 50_000, 100_000, 200_000):
+    for rate in (5_000, 10_000, 20_000, 40_000):
         yield f'<path d="M{get_x(rate)} {TOP}V{BOTTOM}" stroke="#e5e5e5"/>'
         yield f'<text x="{get_x(rate)}" y="{BOTTOM + 18}" text-anchor="middle">{rate:,}</text>'
     for latency in (10, 30, 100, 300, 1000):
         color = "#555555" if latency == 100 else "#e5e5e5"
         yield f'<path d="M{LEFT} {get_y(latency)}H{RIGHT}" stroke="{color}"/>'
         yield f'<text x="{LEFT - 6}" y="{get_y(latency) + 4}" text-anchor="end">{latency:,}</text>'
-    yield f'<text x="{(LEFT + RIGHT) / 2}" y="{BOTTOM + 40}" text-anchor="middle">offered saves per second</text>'
+    yield f'<text x="{(LEFT + RIGHT) / 2}" y="{BOTTOM + 40}" text-anchor="middle">offered edits per second</text>'
     yield f'<text transform="translate(16 {(TOP + BOTTOM) / 2}) rotate(-90)" text-anchor="middle">p99, ms</text>'
 
 
@@ -51,10 +51,10 @@ def draw_system(index: int, name: str, latencies_by_rate: dict[int, list[float]]
 
 def main() -> None:
     systems: dict[str, dict[int, list[float]]] = defaultdict(lambda: defaultdict(list))
-    with open("journal/latency.csv", newline="") as source:
+    with open("docs/latency.csv", newline="") as source:
         for row in csv.DictReader(source):
             systems[row["system"]][int(row["offered_per_second"])].append(float(row["p99_ms"]))
-    with open("journal/latency.svg", "w") as output:
+    with open("docs/latency.svg", "w") as output:
         print(f'<svg xmlns="http://www.w3.org/2000/svg" {SIZE} font-family="sans-serif" font-size="13">', file=output)
         print(f'<rect {SIZE} fill="white"/>', *draw_axes(), sep="\n", file=output)
         for index, (name, latencies_by_rate) in enumerate(systems.items()):

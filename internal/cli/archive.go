@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
 
 func init() { registerCommand(groupRead, newArchiveCommand) }
@@ -42,7 +43,7 @@ func newArchiveCommand() *cobra.Command {
 			return err
 		}
 		snapshot := readerSnapshot{session.Reader, state.Position}
-		if err := checkPathKind(session.queryContext, snapshot, directory, kindDirectory); err != nil {
+		if err := pathkind.Check(session.queryContext, snapshot, directory, pathkind.Directory); err != nil {
 			return err
 		}
 		source := session.Reader

@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
@@ -41,7 +42,10 @@ func newCheckoutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		settings := checkout.Settings{Servers: config.Servers, Prefixes: prefixes, HistoryID: store.GetHistoryID()}
+		settings := checkout.Settings{Prefixes: prefixes, HistoryID: store.GetHistoryID()}
+		if settings.Servers, err = transport.ResolveSocketPaths(config.Servers); err != nil {
+			return err
+		}
 		local, err := checkout.Create(arguments[0], settings)
 		if err != nil {
 			return err

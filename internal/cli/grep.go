@@ -81,9 +81,6 @@ func newGrepCommand() *cobra.Command {
 		} else if matchCount > 0 {
 			return nil
 		}
-		if err := checkPathKind(command.Context(), readerSnapshot{session.Reader, position}, query.Prefix, kindDirectory); err != nil {
-			return err
-		}
 		return errNoMatch
 	})
 	run := command.RunE

@@ -5,6 +5,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
 
 func init() { registerCommand(groupRead, newListCommand) }
@@ -67,7 +68,7 @@ func newListCommand() *cobra.Command {
 			return nil
 		}
 		tree := readerSnapshot{session.Reader, state.Position}
-		return warnAboutPath(command, checkPathKind(session.queryContext, tree, prefix, kindDirectory))
+		return warnAboutPath(command, pathkind.Check(session.queryContext, tree, prefix, pathkind.Directory))
 	})
 	return command
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/platform/stderr"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/tools/mount"
 )
 
@@ -59,6 +60,10 @@ func (f *storeFlags) connectMount(earlierServers []string) (*client.Client, []st
 	if err != nil {
 		return nil, nil, err
 	}
+	servers, err := transport.ResolveSocketPaths(config.Servers)
+	if err != nil {
+		return nil, nil, err
+	}
 	store, _, err := f.openStore()
-	return store, config.Servers, err
+	return store, servers, err
 }

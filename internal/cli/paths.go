@@ -64,10 +64,6 @@ func resolveFilePath(argument string) (string, error) {
 	return path, change.ValidatePath(path)
 }
 
-const kindFile, kindDirectory = pathkind.File, pathkind.Directory
-
-var checkPathKind = pathkind.Check
-
 // readerSnapshot is the pathkind.Tree of a read command.
 type readerSnapshot struct {
 	reader   *reader.Reader
@@ -86,14 +82,14 @@ func (s readerSnapshot) ListFiles(ctx context.Context, prefix string) iter.Seq2[
 
 // checkDirectory requires path to be a directory in one of two trees, and otherwise reports its state in the first.
 func checkDirectory(ctx context.Context, path string, first, second pathkind.Tree) error {
-	err := checkPathKind(ctx, first, path, kindDirectory)
-	if err != nil && checkPathKind(ctx, second, path, kindDirectory) == nil {
+	err := pathkind.Check(ctx, first, path, pathkind.Directory)
+	if err != nil && pathkind.Check(ctx, second, path, pathkind.Directory) == nil {
 		err = nil
 	}
 	return err
 }
 
-// warnAboutPath is for a query, whose empty result is correct even if checkPathKind fails.
+// warnAboutPath is for a query, whose empty result is correct even if pathkind.Check fails.
 func warnAboutPath(command *cobra.Command, err error) error {
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, pathkind.ErrWrongKind) {
 		command.PrintErrln("cutlog:", err)

@@ -57,5 +57,8 @@ func formatRedaction(result *removal.Redaction) string {
 	}
 	addVersions(result.Derived, "keep", ": an edit of a redacted version")
 	addVersions(result.Copies, "keep", ": the same content as a redacted version")
+	if !result.IsDryRun {
+		fmt.Fprintf(&text, "removed the content of the redacted versions (%d)\n", len(result.Versions))
+	}
 	return text.String() + formatOutcome(result.Outcome, "the content")
 }

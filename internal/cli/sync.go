@@ -129,9 +129,12 @@ func (f *storeFlags) syncCheckout(local *checkout.Checkout, store *client.Client
 		return err
 	}
 	err = newCheckoutConflictError("every other file is up to date", result.Conflicts, result.Blocked)
-	if err == nil && len(result.Undecodable) > 0 {
+	if err == nil && len(result.Undecodable) > result.RedactedCount {
 		err = apierror.New(apierror.UndecodableContent,
 			"files that do not decode were not written (%d); every other file is up to date", len(result.Undecodable))
+	} else if err == nil && result.RedactedCount > 0 {
+		err = apierror.New(apierror.ContentRedacted,
+			"files whose versions were redacted were not written (%d); every other file is up to date", result.RedactedCount)
 	}
 	if len(result.Conflicts)+len(result.Preserved)+len(result.Renamed) == 0 {
 		return err

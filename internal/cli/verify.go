@@ -24,6 +24,7 @@ func newVerifyCommand() *cobra.Command {
 			"With them, it also checks the history against everything that those clients sent and got back.",
 	}
 	options := checker.NewOptions()
+	command.Flags().Uint64Var(&options.StartPosition, "after", 0, "start from the tree at this `position`, and check only the later changes")
 	command.Flags().IntVar(&options.SampleCount, "samples", options.SampleCount, "number of reads at random positions")
 	command.Flags().DurationVar(&options.PublishTimeout, "publish-timeout", options.PublishTimeout,
 		"wait for acknowledged saves to be published")

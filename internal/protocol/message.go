@@ -1,7 +1,3 @@
-// Package protocol defines the messages that nodes and clients exchange.
-//
-// Messages may be lost, delayed, duplicated and reordered, so every state
-// machine retransmits from its Tick. A message is immutable once sent.
 package protocol
 
 import (

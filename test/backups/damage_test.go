@@ -1,7 +1,6 @@
 package backups
 
 import (
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -76,7 +75,7 @@ func TestEmptiedArchiveIsRebuiltOnlyByACommand(t *testing.T) {
 	require.NoError(t, os.Rename(f.archiveDirectory, filepath.Join(t.TempDir(), "lost")))
 	f.saveVersions(1)
 	f.runFailingCommand("backup", "--timeout", "1s")
-	f.waitForProblem("`cutlog backup --rebuild`")
+	f.WaitForProblem("`cutlog backup --rebuild`")
 	require.NoDirExists(t, f.archiveDirectory)
 	f.backUp("--rebuild")
 	f.WaitUntilHealthy()
@@ -111,15 +110,6 @@ func TestBackupFailsUntilAnObjectWithoutACopyIsPutBack(t *testing.T) {
 	f.saveVersions(1)
 	f.backUp()
 	f.WaitUntilHealthy()
-}
-
-func (f *fixture) waitForProblem(expected string) {
-	f.WaitForStatus(func(status *cluster.Status) error {
-		if !strings.Contains(fmt.Sprint(status.Problems), expected) {
-			return fmt.Errorf("the problems are %q", status.Problems)
-		}
-		return nil
-	})
 }
 
 func sortBySize(t *testing.T, paths []string) {

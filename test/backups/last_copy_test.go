@@ -53,7 +53,7 @@ func TestFullDisksKeepTheLastCopyOfALostObject(t *testing.T) {
 		}
 	}
 	f.runFailingCommand("backup", "--verify")
-	f.waitForProblem("nothing is trimmed until it is rebuilt")
+	f.WaitForProblem("nothing is trimmed until it is rebuilt")
 	listLogFiles := func() []string {
 		paths, err := filepath.Glob(filepath.Join(f.Directory, "logserver-?", "log", "*.log"))
 		require.NoError(t, err)

@@ -52,14 +52,14 @@ func TestRestoreByReferenceServesBeforeItsCopy(t *testing.T) {
 	f := &fixture{t: t, position: 3}
 	f.Cluster = testcluster.Restore(t, source.archiveURL, "--archive", targetURL, "--restore-copy-timeout", "0s", "--sequencers", "1")
 	f.saveVersions(1)
-	f.waitForProblem("the restore is incomplete, so nothing is trimmed")
+	f.WaitForProblem("the restore is incomplete, so nothing is trimmed")
 	f.runFailingCommand("backup", "--timeout", "1s")
 
 	source.saveVersions(1)
 	require.NotZero(t, source.Invoke(testcluster.Invocation{
 		Arguments: []string{"gc", "--before", "4", "--force", "--now", "--timeout", "1s"},
 	}).ExitCode)
-	source.waitForProblem("a restore still copies position 3")
+	source.WaitForProblem("a restore still copies position 3")
 	for version := 1; version <= 4; version++ {
 		require.Equal(t, fmt.Sprint(version), f.Run("cat", "file", "--at", fmt.Sprint(version)))
 	}

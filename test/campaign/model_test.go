@@ -16,9 +16,38 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/importtest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
+
+func TestToolsDropNoWorkAcrossForcePushes(t *testing.T) {
+	runWorkModel(t, func(m *workModel) []func() { return []func(){m.rewriteUpstream} })
+}
+
+// rewriteUpstream imports a commit, amends or removes it, and imports the result from a repository that has pruned the commit.
+func (m *workModel) rewriteUpstream() {
+	path := fmt.Sprint("upstream", len(m.upstreamPaths))
+	m.upstreamPaths = append(m.upstreamPaths, path)
+	m.CommitEdits(tree{path: path + "\n"})
+	m.importMain(m.random.IntN(4) == 0, m.random.IntN(4) == 0)
+	if m.random.IntN(2) == 0 {
+		m.saveEdits()
+	}
+	if m.random.IntN(2) == 0 {
+		m.RunGit("reset", "--hard", "HEAD^")
+	} else {
+		edits, _ := m.generateEdit(gittest.ReadTree(m.T, m.Repository))
+		edits[path] = absent
+		campaigntest.EditFiles(m.T, m.Repository, edits)
+		m.RunGit("add", "--all")
+		m.RunGit("commit", "--amend", "--allow-empty", "--no-edit")
+	}
+	m.T.Logf("upstream after the force push: %q", gittest.ReadTree(m.T, m.Repository))
+	m.RunGit("reflog", "expire", "--expire=now", "--all")
+	m.RunGit("prune")
+	m.importMain(m.random.IntN(4) == 0, false)
+}
 
 var modelSeedCount = flag.Uint64("model-seeds", 3, "the number of seeds of TestToolsDropNoWork")
 
@@ -55,8 +84,9 @@ func runWorkModel(t *testing.T, listExtraSteps func(*workModel) []func()) {
 	for seed := range *modelSeedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			m := &workModel{
-				gitFixture: startGitFixture(t, tree{"README": "readme\n", "f0": "first\n", "f1": "second\n"}), random: rand.New(rand.NewPCG(seed, 7)),
-				lines: map[string]string{}, branch: "night", deletedPaths: map[string]uint64{},
+				gitFixture: campaigntest.StartGitFixture(t, tree{"README": "readme\n", "f0": "first\n", "f1": "second\n"}),
+				random:     rand.New(rand.NewPCG(seed, 7)),
+				lines:      map[string]string{}, branch: "night", deletedPaths: map[string]uint64{},
 			}
 			m.checkout = m.CreateCheckout()
 			steps := []func(){
@@ -107,7 +137,7 @@ func (m *workModel) generateEdit(files tree) (edits tree, line string) {
 }
 
 func (m *workModel) saveEdits() {
-	edits, line := m.generateEdit(m.readStore())
+	edits, line := m.generateEdit(m.ReadStore())
 	position := m.SaveFiles(fmt.Sprint("agent", m.random.IntN(2)), edits)
 	m.T.Logf("position %s: %q", position, edits)
 	m.lines[line], m.positions = position, append(m.positions, position)
@@ -121,7 +151,7 @@ func (m *workModel) saveEdits() {
 // saveFromCheckout creates a file before the checkout has caught up, and saves it afterwards.
 func (m *workModel) saveFromCheckout() {
 	m.lineCount++
-	line, expected := fmt.Sprint("line", m.lineCount), m.readStore()
+	line, expected := fmt.Sprint("line", m.lineCount), m.ReadStore()
 	expected[line] = line + "\n"
 	campaigntest.EditFiles(m.T, m.checkout, tree{line: expected[line]})
 	for _, arguments := range [][]string{{"sync"}, {"save", "-m", []string{"Add a file", "Import directory helpers"}[m.random.IntN(2)]}} {
@@ -129,14 +159,14 @@ func (m *workModel) saveFromCheckout() {
 		require.Zero(m.T, result.ExitCode, result.Stderr)
 	}
 	m.lines[line] = fmt.Sprint(m.GetHead())
-	require.Equal(m.T, expected, m.readStore())
+	require.Equal(m.T, expected, m.ReadStore())
 	require.Equal(m.T, expected, gittest.ReadTree(m.T, m.checkout))
 }
 
 func (m *workModel) commitUpstream() {
-	edits, _ := m.generateEdit(gittest.ReadTree(m.T, m.repository))
+	edits, _ := m.generateEdit(gittest.ReadTree(m.T, m.Repository))
 	m.T.Logf("upstream: %q", edits)
-	m.commitEdits(edits)
+	m.CommitEdits(edits)
 }
 
 // mergeBranch leaves main as it is if git reports a conflict, or has nothing to merge.
@@ -146,18 +176,18 @@ func (m *workModel) mergeBranch() {
 		{"merge --squash " + m.branch, "commit --no-edit"}, {"merge --squash " + m.branch, "commit -m Squash"},
 	}[m.random.IntN(4)]
 	for _, command := range commands {
-		err := gittest.NewGitCommand(m.repository, strings.Fields(command)...).Run()
+		err := gittest.NewGitCommand(m.Repository, strings.Fields(command)...).Run()
 		if m.T.Logf("git %s: %v", command, err); err != nil {
 			break
 		}
 	}
-	m.runGit("reset", "--hard")
+	m.RunGit("reset", "--hard")
 }
 
 // runAfterKill runs a command, in half of the cases after a run that is killed at a random time.
 func (m *workModel) runAfterKill(directory string, arguments ...string) testcluster.Result {
 	if m.random.IntN(2) == 0 {
-		m.killCommand(m.random, directory, arguments...)
+		killCommand(m.gitFixture, m.random, directory, arguments...)
 	}
 	result := m.Invoke(testcluster.Invocation{Arguments: arguments, Directory: directory})
 	m.T.Logf("cutlog %s: exit code %d\n%s%s", arguments, result.ExitCode, result.Stdout, result.Stderr)
@@ -166,19 +196,19 @@ func (m *workModel) runAfterKill(directory string, arguments ...string) testclus
 
 // runWithRemedy requires that the command succeeds, or that it changes nothing and names what does. It returns the advised flags.
 func (m *workModel) runWithRemedy(commandLine string) (advisedFlags string) {
-	head, refs := m.GetHead(), m.runGit("for-each-ref")
-	result := m.runAfterKill(m.repository, strings.Fields(commandLine)...)
+	head, refs := m.GetHead(), m.RunGit("for-each-ref")
+	result := m.runAfterKill(m.Repository, strings.Fields(commandLine)...)
 	if result.ExitCode == 0 {
 		return ""
 	}
 	require.Equal(m.T, head, m.GetHead())
-	require.Equal(m.T, refs, m.runGit("for-each-ref"))
-	if advisedCommandPattern.MatchString(result.Stderr) && result.ExitCode != exitConflict {
-		if m.runAdvisedCommands(result.Stderr) != "" {
+	require.Equal(m.T, refs, m.RunGit("for-each-ref"))
+	if campaigntest.AdvisedCommandPattern.MatchString(result.Stderr) && result.ExitCode != exitConflict {
+		if m.RunAdvisedCommands(result.Stderr) != "" {
 			m.exportedPosition = head
 		}
 	}
-	match := advisedFlagsPattern.FindStringSubmatch(result.Stderr)
+	match := campaigntest.AdvisedFlagsPattern.FindStringSubmatch(result.Stderr)
 	if match == nil {
 		require.Contains(m.T, result.Stderr, "is unfinished")
 		return m.runWithRemedy(commandLine)
@@ -189,33 +219,34 @@ func (m *workModel) runWithRemedy(commandLine string) (advisedFlags string) {
 		return m.runWithRemedy(commandLine + " " + advisedFlags)
 	}
 	replacedFlag := regexp.MustCompile(strings.Fields(advisedFlags)[0] + `=\S+`)
-	m.runCommand(0, replacedFlag.ReplaceAllString(commandLine, "")+" "+advisedFlags)
+	m.RunCommand(0, replacedFlag.ReplaceAllString(commandLine, "")+" "+advisedFlags)
 	return advisedFlags
 }
 
 // listCommittedLines returns the lines of the commits that `git rev-list` selects.
 func (m *workModel) listCommittedLines(revisions ...string) []string {
-	commits := strings.Fields(m.runGit(append([]string{"rev-list"}, revisions...)...))
-	return strings.Fields(m.runGit(append([]string{"grep", "-h", "."}, commits...)...))
+	commits := strings.Fields(m.RunGit(append([]string{"rev-list"}, revisions...)...))
+	return strings.Fields(m.RunGit(append([]string{"grep", "-h", "."}, commits...)...))
 }
 
 func (m *workModel) runImport() { m.importMain(m.random.IntN(2) == 0, m.random.IntN(4) == 0) }
 
 func (m *workModel) importMain(replaces, isInterrupted bool) {
-	before := m.readStore()
+	before := m.ReadStore()
 	if isInterrupted {
-		m.T.Log("interrupted import:", replaces, m.interruptImport(gitimport.Options{Source: m.repository, Replace: replaces}))
+		m.T.Log("interrupted import:", replaces,
+			importtest.InterruptImport(m.Fixture, gitimport.Options{Source: m.Repository, Replace: replaces}))
 	} else if m.runWithRemedy(fmt.Sprint("import . --jobs 1 --replace=", replaces)) != "" {
 		replaces = true
 	}
-	after, revision := m.readStore(), "main"
+	after, revision := m.ReadStore(), "main"
 	if replaces {
 		revision = "--branches"
 	}
 	dropped := subtractLines(listLines(before), listLines(after))
 	committed := append(m.listCommittedLines(revision), m.upstreamPaths...)
 	require.Empty(m.T, subtractLines(dropped, committed), "the import dropped lines that %s lacks", revision)
-	if source := gittest.ReadTree(m.T, m.repository); !isInterrupted {
+	if source := gittest.ReadTree(m.T, m.Repository); !isInterrupted {
 		for _, path := range m.upstreamPaths {
 			require.Equal(m.T, source[path], after[path], "the import did not apply upstream's change to %s", path)
 		}
@@ -233,7 +264,7 @@ func (m *workModel) importMain(replaces, isInterrupted bool) {
 
 func (m *workModel) runExport() {
 	var previous []string
-	if m.runGit("branch", "--list", m.branch) != "" {
+	if m.RunGit("branch", "--list", m.branch) != "" {
 		previous = m.listCommittedLines("--max-count=1", m.branch)
 	}
 	advisedFlags := m.runWithRemedy("export . --branch=" + m.branch + []string{"", " --every 1"}[m.random.IntN(2)])
@@ -242,7 +273,7 @@ func (m *workModel) runExport() {
 	}
 	// An unfinished import may have brought lines of main.
 	preserved := append(m.listCommittedLines("--max-count=1", m.branch), m.listCommittedLines("main")...)
-	require.Empty(m.T, subtractLines(listLines(m.readStore()), preserved), "the export lacks stored lines")
+	require.Empty(m.T, subtractLines(listLines(m.ReadStore()), preserved), "the export lacks stored lines")
 	for _, line := range subtractLines(previous, preserved) {
 		require.NotContains(m.T, m.replacedLines, line, "the export dropped an unmerged line that no agent removed")
 	}
@@ -253,10 +284,10 @@ func (m *workModel) runRevert() {
 	if len(m.positions) == 0 {
 		return
 	}
-	position, before := m.positions[max(len(m.positions)-1-m.random.IntN(3), 0)], m.readStore()
-	result := m.runAfterKill(m.repository, "revert", position)
+	position, before := m.positions[max(len(m.positions)-1-m.random.IntN(3), 0)], m.ReadStore()
+	result := m.runAfterKill(m.Repository, "revert", position)
 	require.Contains(m.T, []int{0, exitConflict}, result.ExitCode, result.Stderr)
-	after := listLines(m.readStore())
+	after := listLines(m.ReadStore())
 	for _, line := range listLines(before) {
 		if m.lines[strings.TrimPrefix(line, "stub-")] != position {
 			require.Contains(m.T, after, line, "the revert dropped a line of another change")
@@ -269,7 +300,7 @@ func (m *workModel) runRevert() {
 }
 
 // killCommand returns once the git processes of the killed command have exited too, which closes the pipe that they inherit.
-func (f *fixture) killCommand(random *rand.Rand, directory string, arguments ...string) {
+func killCommand(f *gitFixture, random *rand.Rand, directory string, arguments ...string) {
 	reader, writer, err := os.Pipe()
 	require.NoError(f.T, err)
 	defer reader.Close()

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
@@ -79,9 +80,9 @@ func runAgent(ctx context.Context, environment []string, binary, directory strin
 }
 
 func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
-	f, repository := startFixture(t), copyModule(t)
+	f, repository := campaigntest.StartFixture(t), copyModule(t)
 	f.Run("import", repository)
-	f.requireRoundTrip(repository)
+	f.RequireRoundTrip(repository)
 	build, position := f.CreateCheckout(), f.GetHead()
 
 	agents, ctx := errgroup.WithContext(t.Context())
@@ -117,7 +118,7 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 
 // TestTutorial runs the tutorial's sh blocks, and requires the lines of its text blocks in the output, in order.
 func TestTutorial(t *testing.T) {
-	f := startFixture(t)
+	f := campaigntest.StartFixture(t)
 	tutorial, err := os.ReadFile(filepath.Join(testcluster.GetModuleRoot(), "docs", "tutorial.md"))
 	require.NoError(t, err)
 	blocks := map[string]string{}

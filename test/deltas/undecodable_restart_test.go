@@ -1,8 +1,6 @@
 package deltas
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,20 +8,11 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-func (f *fixture) waitForProblem(expected string) {
-	f.WaitForStatus(func(status *cluster.Status) error {
-		if !strings.Contains(strings.Join(status.Problems, "\n"), expected) {
-			return fmt.Errorf("problems are %q, expected %q", status.Problems, expected)
-		}
-		return nil
-	})
-}
-
 func startWithListedFile(t *testing.T) *fixture {
 	f, _, _ := startWithUndecodableFile(t)
 	_, err := f.uncached.ReadFile(f.ctx, "z")
 	require.ErrorContains(t, err, undecodableMessage)
-	f.waitForProblem(undecodableMessage)
+	f.WaitForProblem(undecodableMessage)
 	return f
 }
 
@@ -33,7 +22,7 @@ func (f *fixture) restartIndexers(wipesDisks bool) {
 			indexer.Wipe()
 		}
 	}
-	f.waitForProblem("no indexer is ready")
+	f.WaitForProblem("no indexer is ready")
 	for _, indexer := range f.ListNodes(cluster.Indexer) {
 		indexer.Start()
 	}
@@ -42,7 +31,7 @@ func (f *fixture) restartIndexers(wipesDisks bool) {
 func TestUndecodableVersionStaysListedAfterIndexersRestart(t *testing.T) {
 	f := startWithListedFile(t)
 	f.restartIndexers(false)
-	f.waitForProblem(undecodableMessage)
+	f.WaitForProblem(undecodableMessage)
 	f.Run("revert", "3")
 	f.WaitUntilHealthy()
 }
@@ -52,7 +41,7 @@ func TestUndecodableVersionStaysListedAfterIndexersAreRebuilt(t *testing.T) {
 	f.GetNode("sequencer-1").Kill()
 	f.GetNode("sequencer-1").Start()
 	f.restartIndexers(true)
-	f.waitForProblem(undecodableMessage)
+	f.WaitForProblem(undecodableMessage)
 	f.Run("revert", "3")
 	f.WaitUntilHealthy()
 	f.restartIndexers(true)
@@ -68,7 +57,7 @@ func TestUndecodableVersionStaysListedAfterItsSlotMoves(t *testing.T) {
 		f.DrainNode(indexer)
 		f.WaitForRemoval(indexer)
 	}
-	f.waitForProblem(undecodableMessage)
+	f.WaitForProblem(undecodableMessage)
 	f.Run("revert", "3")
 	f.WaitUntilHealthy()
 }

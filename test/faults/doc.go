@@ -1,4 +1,3 @@
-// Package faults tests real processes under load. Every test records what its
-// clients send and get back, and ends with the checker. No test asserts a
+// Package faults pauses, kills or slows one node of each role under load. No test asserts a
 // duration; BenchmarkFaultTable measures those.
 package faults

@@ -12,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/bench/loadgen"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/testutil/faulttest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -44,7 +45,7 @@ var stopFault = fault{"stop", (*testcluster.Node).Stop, (*testcluster.Node).Star
 func BenchmarkFaultTable(b *testing.B) {
 	measured := slices.Clone(targets)
 	for index := 0; index < 2 && strings.Contains(*clusterFlags, "--resolvers"); index++ {
-		selectNode := func(bed *testBed) *testcluster.Node { return bed.ListNodes(cluster.Resolver)[index] }
+		selectNode := func(bed *faulttest.TestBed) *testcluster.Node { return bed.ListNodes(cluster.Resolver)[index] }
 		measured = append(measured, target{fmt.Sprint("resolver-", index+1), selectNode})
 	}
 	for _, target := range measured {
@@ -56,13 +57,13 @@ func BenchmarkFaultTable(b *testing.B) {
 
 func measureFault(b *testing.B, target target, fault fault) {
 	arguments := append(strings.Fields(*clusterFlags), "--gateways", *gatewayCountFlag, "--flush-latency", flushLatencyFlag.String())
-	bed := startTestBed(b, arguments...)
+	bed := faulttest.StartTestBed(b, arguments...)
 	config := loadgen.NewConfig()
-	config.Client, config.OutputDirectory = bed.GetConfig(), bed.recordDirectory
+	config.Client, config.OutputDirectory = bed.GetConfig(), bed.RecordDirectory
 	config.Rate, config.FileSize, config.PreloadFileSize, config.Duration = *rateFlag, *fileSizeFlag, 64, time.Hour
 	config.Connections, config.ClientCount = *connectionsFlag, *clientCountFlag
 	target.configureLoad(&config)
-	load := startBenchmark(b, config)
+	load := faulttest.StartBenchmark(b, config)
 	time.Sleep(warmUpDuration + healthyDuration)
 	node := target.selectNode(bed)
 	injectTime := time.Now()
@@ -73,10 +74,10 @@ func measureFault(b *testing.B, target target, fault fault) {
 		node.SetFlushLatency(*flushLatencyFlag)
 	}
 	time.Sleep(recoveryDuration)
-	report := load.stop()
+	report := load.Stop()
 	load.Close()
 	require.Equal(b, report.Offered, report.GetOutcomeCount(), report.Format())
-	bed.verify()
+	bed.Verify()
 
 	faultStart, faultEnd := injectTime.Sub(report.StartTime)-faultMargin, undoTime.Sub(report.StartTime)-faultMargin
 	for name, window := range map[string]loadgen.Window{

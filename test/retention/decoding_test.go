@@ -46,7 +46,7 @@ func parseLogFile(data []byte) (parts []storedPart) {
 	return parts
 }
 
-// parseTables follows docs/formats/slots.md. It reads every table of a file or a pack, whether or not a manifest names it.
+// parseTables follows the doc of package slotstore. It reads every table of a file or a pack, whether or not a manifest names it.
 func parseTables(t *testing.T, data []byte) (parts []storedPart) {
 	const footerMagic, keySuffixBytes = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3", 9
 	for table := range bytes.SplitAfterSeq(data, []byte(footerMagic)) {

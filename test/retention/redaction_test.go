@@ -216,8 +216,12 @@ func TestEveryInterfaceAfterRedaction(t *testing.T) {
 	for _, target := range []string{"/v1/files/config?at=leaked", changeTarget} {
 		f.sendRequest(http.StatusOK, "GET", target, "")
 	}
-	f.redactLeak(saved)
+	require.Regexp(t, `\nremoved the content of the redacted versions \(4\)\n$`, f.redactLeak(saved))
 
+	directory := t.TempDir()
+	require.Contains(t, f.runCommand(1, "checkout %s --at leaked", directory),
+		"content_redacted: files whose versions were redacted were not written (1)")
+	require.NoFileExists(t, filepath.Join(directory, "config"))
 	for _, commandLine := range []string{
 		"cat config --at leaked", fmt.Sprint("cat config --change ", saved.last), "archive --at leaked", "show leaked", "diff leaked",
 	} {

@@ -71,6 +71,17 @@ func TestInterfaces(t *testing.T) {
 		}
 	})
 
+	t.Run("Go below a missing prefix or a file", func(t *testing.T) {
+		snapshot := c.Dial().NewSnapshot(3)
+		for prefix, expected := range map[string]error{"sr": client.ErrNotFound, "top": client.ErrNotFound, "src": nil, "": nil} {
+			var lastError error
+			for _, err := range snapshot.SearchFiles(ctx, client.SearchQuery{Pattern: "three", Prefix: prefix}) {
+				lastError = err
+			}
+			require.ErrorIs(t, lastError, expected, prefix)
+		}
+	})
+
 	t.Run("long line in MCP", func(t *testing.T) {
 		match := startMCP(t, c)("search_files", object{"pattern": "one", "glob": "top"}).Matches[0]
 		require.True(t, match.IsTruncated)

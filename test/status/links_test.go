@@ -120,25 +120,14 @@ func failOneNodeOfEachRole(t *testing.T, c *testcluster.Cluster, fault linkFault
 	}
 }
 
-func waitForProblem(c *testcluster.Cluster, fragments ...string) {
-	c.WaitForStatus(func(status *cluster.Status) error {
-		for _, problem := range status.Problems {
-			if !slices.ContainsFunc(fragments, func(fragment string) bool { return !strings.Contains(problem, fragment) }) {
-				return nil
-			}
-		}
-		return fmt.Errorf("problems are %q, expected one with %q", status.Problems, fragments)
-	})
-}
-
 func TestSingleBrokenLinksAreNamed(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t)
 	network, logServers := c.InterposeNetwork(), c.ListNodes(cluster.LogServer)
 	network.BlockDials(c.ListNodes(cluster.Indexer)[:1], logServers[:1])
 	network.BlockDials(logServers[1:2], logServers[2:])
-	waitForProblem(c, "indexer-1 has no connection to logserver-1")
-	waitForProblem(c, "logserver-2 has no connection to logserver-3")
+	c.WaitForProblem("indexer-1 has no connection to logserver-1")
+	c.WaitForProblem("logserver-2 has no connection to logserver-3")
 	network.Heal()
 	c.WaitUntilHealthy()
 }

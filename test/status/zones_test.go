@@ -34,7 +34,7 @@ func TestStatusNamesAZoneThatAnAddedVoterMakesCritical(t *testing.T) {
 	c.WaitUntilHealthy()
 	c.Run("node", "add", "sequencer-4", "--role", "sequencer", "--address", testcluster.PickLoopbackHost()+":7420", "--zone", "2")
 	c.StartAddedNode("sequencer-4", cluster.Sequencer)
-	waitForProblem(c, "the loss of zone 2 would stop the voters: it has sequencer-2, sequencer-4")
+	c.WaitForProblem("the loss of zone 2 would stop the voters: it has sequencer-2, sequencer-4")
 	_, exitCode := invokeStatus(c)
 	require.Equal(t, 1, exitCode)
 }

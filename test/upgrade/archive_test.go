@@ -26,7 +26,7 @@ func exceedBudgets(t *testing.T, c *testcluster.Cluster) {
 }
 
 func TestUpgradedClusterReadsAsBeforeAfterTrimming(t *testing.T) {
-	for _, commit := range []string{"e4d9ce4", "ce48c43"} { // the first has deltas that name their bases by locators
+	for commit := range releases {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			c := testcluster.StartFromArchive(t, formatArchivePath(commit))

@@ -45,9 +45,18 @@ func TestRecordCheckout(t *testing.T) {
 }
 
 func TestReleasedCheckoutKeepsItsEditsConflictAndWithheldFile(t *testing.T) {
-	testcluster.MarkAsSmokeTest(t)
-	t.Parallel()
-	c := testcluster.StartFromArchive(t, formatArchivePath("ce48c43-checkout"))
+	for commit := range releases {
+		t.Run(commit, func(t *testing.T) {
+			if t.Parallel(); commit == "ce48c43" {
+				testcluster.MarkAsSmokeTest(t)
+			}
+			checkReleasedCheckout(t, commit)
+		})
+	}
+}
+
+func checkReleasedCheckout(t *testing.T, commit string) {
+	c := testcluster.StartFromArchive(t, formatArchivePath(commit+"-checkout"))
 	checkout := filepath.Join(c.Directory, checkoutName)
 	invoke := func(line string, expectedExitCode int) {
 		result := c.Invoke(testcluster.Invocation{Arguments: strings.Fields(line), Directory: checkout})
@@ -62,10 +71,14 @@ func TestReleasedCheckoutKeepsItsEditsConflictAndWithheldFile(t *testing.T) {
 
 	gittest.WriteFile(t, checkout, "conflicted", "resolved\n")
 	invoke("sync", 0)
-	invoke("save", 1) // the deletion may be a move to the withheld file
-	gittest.WriteFile(t, checkout, "copy", "KEY=withheld\n")
-	invoke("save --allow-deletions", 1)
-	require.NoError(t, os.Remove(filepath.Join(checkout, "copy")))
+	if releases[commit].isEarly {
+		gittest.WriteFile(t, checkout, ".cutlog/exclude", "secret.env\n")
+	} else {
+		invoke("save", 1) // the deletion may be a move to the withheld file
+		gittest.WriteFile(t, checkout, "copy", "KEY=withheld\n")
+		invoke("save --allow-deletions", 1)
+		require.NoError(t, os.Remove(filepath.Join(checkout, "copy")))
+	}
 	invoke("save --allow-deletions", 0)
 	expected = map[string]string{
 		".gitignore": "*.o\n", "conflicted": "resolved\n", "saved": "saved by the release\n", "updated": "after the last sync\n",

@@ -25,11 +25,13 @@ type release struct {
 	devArguments              []string
 	// hasRepository adds an import and an export, whose bare repository is in the archive.
 	hasRepository bool
+	// isEarly marks the first two releases, whose put has no --force, and whose checkouts withhold no file.
+	isEarly bool
 }
 
 var releases = map[string]release{
-	"e4d9ce4": {submoduleContent: "not hex", tagName: "latest"},
-	"1a5332c": {submoduleContent: "not hex", tagName: "latest"},
+	"e4d9ce4": {submoduleContent: "not hex", tagName: "latest", isEarly: true},
+	"1a5332c": {submoduleContent: "not hex", tagName: "latest", isEarly: true},
 	"85212ec": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
 	"f23ab09": {submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"}},
 	"ce48c43": {

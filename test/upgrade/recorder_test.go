@@ -96,7 +96,11 @@ func (r *recorder) removeFiles(patterns ...string) {
 
 // putFile saves content over the current version of path.
 func (r *recorder) putFile(agent, path, content string) {
-	result := r.invoke("", content, "put", path, "--agent", agent, "--force")
+	arguments := []string{"put", path, "--agent", agent}
+	if !releases[*releaseCommit].isEarly {
+		arguments = append(arguments, "--force")
+	}
+	result := r.invoke("", content, arguments...)
 	require.Zero(r.t, result.ExitCode, result.Stderr)
 }
 

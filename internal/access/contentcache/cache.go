@@ -1,15 +1,3 @@
-// Package contentcache is an on-disk cache of file content, shared between processes.
-//
-// It is a fixed number of shard files. Each holds a hash table and a ring
-// buffer, so the cache is bounded without any eviction work, and an insertion
-// creates no inode (journal/content-cache.md):
-//
-//	| head: 8 bytes, padded to 4 KiB | buckets of 4 entries | ring |
-//	entry: | bytes 8 to 15 of the name's SHA-256 | logical ring offset plus 1 |
-//
-// Every hit is verified against its hash and is a private copy. Races between
-// processes, crashes, I/O errors and damage therefore cause only misses, and the
-// cache needs no file lock and no flush.
 package contentcache
 
 import (

@@ -1,5 +1,3 @@
-// Package reader serves reads from indexers and sequencers, for
-// the public client and the gateway. docs/internals/reader.md describes it.
 package reader
 
 import (

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -21,7 +22,7 @@ type SearchEvent struct {
 	IsProgress bool
 }
 
-// SearchEvents yields the events of query, in the order of their paths and lines.
+// SearchEvents yields the events of query, in the order of their paths and lines. It fails with NotFound unless Prefix is a directory.
 func (r *Reader) SearchEvents(ctx context.Context, position uint64, query search.Query) iter.Seq2[SearchEvent, error] {
 	return openLazily(func() (iter.Seq2[SearchEvent, error], error) {
 		pattern, patternError := query.CompilePattern()
@@ -33,14 +34,35 @@ func (r *Reader) SearchEvents(ctx context.Context, position uint64, query search
 			return r.indexers.SearchFiles(ctx, position, query)
 		})
 		return func(yield func(SearchEvent, error) bool) {
-			results(func(result indexquery.SearchEvent, err error) bool {
-				if result.IsUndecoded {
-					return r.searchUndecodedFile(ctx, position, &query, pattern, result.Match, yield)
+			hasFile := query.Prefix == ""
+			for result, err := range results {
+				if hasFile = hasFile || !result.IsProgress; result.IsUndecoded {
+					if !r.searchUndecodedFile(ctx, position, &query, pattern, result.Match, yield) {
+						return
+					}
+				} else if !yield(SearchEvent{Match: result.Match, IsProgress: result.IsProgress}, err) || err != nil {
+					return
 				}
-				return yield(SearchEvent{Match: result.Match, IsProgress: result.IsProgress}, err)
-			})
+			}
+			if !hasFile {
+				if err := r.requireDirectory(ctx, position, query.Prefix); err != nil {
+					yield(SearchEvent{}, err)
+				}
+			}
 		}, nil
 	})
+}
+
+// requireDirectory keeps a mistyped prefix from looking like an empty result.
+func (r *Reader) requireDirectory(ctx context.Context, position uint64, prefix string) error {
+	for _, err := range r.ListFiles(ctx, position, prefix) {
+		return err
+	}
+	detail := ""
+	if _, err := r.WithBoundedCalls().StatFile(ctx, position, strings.TrimSuffix(prefix, "/")); err == nil {
+		detail = "; it is a file"
+	}
+	return apierror.New(apierror.NotFound, "there is no directory %s at position %d%s", change.QuoteText(prefix), position, detail)
 }
 
 // searchUndecodedFile reads a file that one indexer could not decode. The read finds a good copy, or the cause.

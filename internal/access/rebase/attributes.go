@@ -20,10 +20,6 @@ func listDirectories(path string) []string {
 	return directories
 }
 
-func isRegular(mode change.Mode) bool {
-	return mode == change.ModeFile || mode == change.ModeExecutable
-}
-
 // attributeTree evaluates the .gitattributes files of one tree.
 type attributeTree struct {
 	contents map[string][]byte
@@ -61,7 +57,7 @@ func (r *run) selectDrivers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current = slices.DeleteFunc(current, func(entry change.Entry) bool { return !isRegular(entry.Mode) })
+	current = slices.DeleteFunc(current, func(entry change.Entry) bool { return !change.IsRegularMode(entry.Mode) })
 	entries, editedIndexes := slices.Clone(current), []int(nil)
 	for index, file := range r.files {
 		if paths[file.Path] && file.Kind != change.Assert {
@@ -80,7 +76,7 @@ func (r *run) selectDrivers(ctx context.Context) error {
 	ours := attributeTree{maps.Clone(theirs.contents), map[string]*gitattributes.Rules{}}
 	for _, index := range editedIndexes {
 		file := &r.files[index]
-		if ours.contents[file.Path] = nil; file.Mode == change.ModeKeep || isRegular(file.Mode) {
+		if ours.contents[file.Path] = nil; file.Mode == change.ModeKeep || change.IsRegularMode(file.Mode) {
 			ours.contents[file.Path], _ = r.getOwnContent(index, contents)
 		}
 	}

@@ -5,6 +5,7 @@ package rebase
 import (
 	"context"
 	"iter"
+	"maps"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/access/save"
@@ -45,15 +46,12 @@ func NewChange(receipt change.Receipt, files []save.File) *Change {
 
 // NewStoredChange returns a change of the history, whose content a rebase reads when it needs it.
 func NewStoredChange(published *change.Published) *Change {
-	lost := &Change{published.Receipt, make([]save.File, len(published.Operations)), map[int]change.Entry{}}
+	lost := &Change{published.Receipt, make([]save.File, len(published.Operations)), maps.Collect(published.ListPuts())}
 	for index, operation := range published.Operations {
 		lost.files[index] = save.File{
 			Kind: operation.Kind, Path: operation.Path, BaseVersion: operation.BaseVersion, BaseSequence: operation.BaseSequence,
 			Mode: operation.Mode,
 		}
-	}
-	for index, entry := range published.ListPuts() {
-		lost.storedPuts[index] = entry
 	}
 	return lost
 }

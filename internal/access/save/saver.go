@@ -4,7 +4,6 @@ package save
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -164,8 +163,8 @@ func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Messag
 func (s *Saver) HandleDisconnect(peer protocol.Address) {
 	err := s.config.Dialer.CheckWrite("")
 	s.step(func(now time.Duration) {
-		if s.machine.HandleDisconnect(now, peer); errors.Is(err, apierror.HistoryMismatch) {
-			s.machine.Interrupt(now, err) // the client's own cluster may return to these addresses
+		if s.machine.HandleDisconnect(now, peer); s.config.Dialer.IsTemporaryDenial(err) {
+			s.machine.Interrupt(now, err)
 		} else if transport.IsDenial(err) {
 			s.machine.Abandon(err)
 		}

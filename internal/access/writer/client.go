@@ -1,9 +1,3 @@
-// Package writer appends records to agents' logs and watches their outcomes.
-//
-// A Client is the state machine for all the logs of one process or connection
-// set. It has no I/O, clock or goroutine: the caller passes in messages and the
-// time, calls Tick by GetDeadline, and takes events after every call.
-// docs/internals/writer.md describes the protocol.
 package writer
 
 import (

@@ -68,14 +68,17 @@ func (r *rebaser) openLog(ctx context.Context, source connection) (*session, err
 	return &session{name: name, index: r.benchmark.recorder.AddAgent(name), writer: writer}, err
 }
 
-// prepareSave gives current a log, and makes it continue after a conflict.
-func (r *rebaser) prepareSave(ctx context.Context, current *save) (err error) {
-	owner := current.session
-	if current.log = owner.logs.takeIdleLog(owner); current.log == nil {
-		if current.log, err = r.openLog(ctx, owner.connection); err != nil {
-			return err
-		}
+// reserveLog gives current one of owner's logs. It precedes the edit's read, which would go stale during an open.
+func (r *rebaser) reserveLog(ctx context.Context, owner *session, current *save) (err error) {
+	if current.session, current.log = owner, owner.logs.takeIdleLog(owner); current.log == nil {
+		current.log, err = r.openLog(ctx, owner.connection)
 	}
+	return err
+}
+
+// prepareSave makes current, which has its log, continue after a conflict.
+func (r *rebaser) prepareSave(ctx context.Context, current *save) {
+	owner := current.session
 	edit, finishEdit := current.convertToChange(), current.notifyFinished
 	current.keepsContents = true
 	current.onOutcome = func(first client.Receipt) {
@@ -91,7 +94,6 @@ func (r *rebaser) prepareSave(ctx context.Context, current *save) (err error) {
 			finishEdit(r.rebaseEdit(ctx, current, edit, first))
 		}()
 	}
-	return nil
 }
 
 // rebaseEdit returns 0 after an error. The log is then not used again, because its last attempt may still appear.

@@ -187,3 +187,6 @@ func (m Mode) MarshalText() ([]byte, error) { return []byte(m.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (m *Mode) UnmarshalText(text []byte) error { return parseEnum(modeNames, "mode", text, m) }
+
+// IsRegularMode reports whether mode is that of a file, executable or not.
+func IsRegularMode(mode Mode) bool { return mode == ModeFile || mode == ModeExecutable }

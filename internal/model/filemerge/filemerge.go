@@ -16,7 +16,7 @@ type File struct {
 	Content []byte
 }
 
-func (f File) isRegular() bool { return f.Mode == change.ModeFile || f.Mode == change.ModeExecutable }
+func (f File) isRegular() bool { return change.IsRegularMode(f.Mode) }
 
 // Outcome says how a merge ended.
 type Outcome uint8

@@ -16,13 +16,13 @@ const (
 	kelvinSign, longS = "\u212a", "\u017f"
 )
 
-var folder = strings.NewReplacer(kelvinSign, "k", longS, "s")
+var foldReplacer = strings.NewReplacer(kelvinSign, "k", longS, "s")
 
 // FoldText replaces the non-ASCII forms of ASCII letters. The literals of Pattern.Clauses are in
 // lower case, so the caller must also ignore the case of ASCII letters. The result may be text itself.
 func FoldText(text []byte) []byte {
 	if bytes.Contains(text, []byte(kelvinSign)) || bytes.Contains(text, []byte(longS)) {
-		return []byte(folder.Replace(string(text)))
+		return []byte(foldReplacer.Replace(string(text)))
 	}
 	return text
 }

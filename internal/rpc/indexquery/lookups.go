@@ -52,13 +52,13 @@ func (c *Client) listSlotPositions(
 	return mergePositionPages(query, pages), nil
 }
 
-// mergePositionPages keeps only the positions that every page covers.
+// mergePositionPages keeps only the positions that every page covers. A query with WithLog names one path, and so has one page.
 func mergePositionPages(query protocol.PositionQuery, pages []*protocol.PositionPage) *protocol.PositionPage {
 	compare := cmp.Compare[uint64]
 	if query.NewestFirst {
 		compare = func(left, right uint64) int { return cmp.Compare(right, left) }
 	}
-	merged := &protocol.PositionPage{Next: pages[0].Next}
+	merged := &protocol.PositionPage{Next: pages[0].Next, Log: pages[0].Log}
 	for _, page := range pages {
 		if merged.Positions = append(merged.Positions, page.Positions...); compare(page.Next, merged.Next) < 0 {
 			merged.Next = page.Next

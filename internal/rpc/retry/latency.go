@@ -2,7 +2,7 @@ package retry
 
 import (
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -10,25 +10,22 @@ const latencySampleCount = 8
 
 // Latency holds the recent latencies of one kind of call. It is safe for concurrent use.
 type Latency struct {
-	mutex       sync.Mutex
-	samples     [latencySampleCount]time.Duration
-	sampleCount uint64
+	samples     [latencySampleCount]atomic.Int64
+	sampleCount atomic.Uint64
 }
 
 // AddSample records the latency of a successful attempt.
 func (l *Latency) AddSample(latency time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.samples[l.sampleCount%latencySampleCount] = latency
-	l.sampleCount++
+	l.samples[l.sampleCount.Add(1)%latencySampleCount].Store(int64(latency))
 }
 
 // GetEstimate returns the second-highest sample. So it ignores
 // one outlier, follows a rise after two calls, and a fall after seven.
 func (l *Latency) GetEstimate() time.Duration {
-	l.mutex.Lock()
-	samples := l.samples
-	l.mutex.Unlock()
+	var samples [latencySampleCount]time.Duration
+	for index := range samples {
+		samples[index] = time.Duration(l.samples[index].Load())
+	}
 	slices.Sort(samples[:])
 	return samples[latencySampleCount-2]
 }

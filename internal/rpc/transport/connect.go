@@ -102,8 +102,8 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	return dialer, nil
 }
 
-// requestFirstView repeats an attempt that timed out, as one does after lost packets or a stall of
-// this process. A quick failure, such as a refused connection, is final, so a wrong URL fails at once.
+// requestFirstView repeats an attempt that timed out or that the gateway evicted, as happens after lost packets or a stall of
+// either process. A quicker failure, such as a refused connection, is final, so a wrong URL fails at once.
 func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL, config ClientConfig) (*http.Response, error) {
 	for {
 		request, err := d.newHTTPRequest(ctx, gateway.String(), newViewRequest(ViewPath))
@@ -113,7 +113,7 @@ func (d *Dialer) requestFirstView(ctx context.Context, gateway *url.URL, config 
 		request.Header.Set(HistoryHeader, config.HistoryID)
 		start := time.Now()
 		response, err := d.roundTrip(request)
-		if err == nil || ctx.Err() != nil || time.Since(start) < connectTimeout || apierror.From(err).Code != apierror.Unavailable ||
+		if err == nil || ctx.Err() != nil || time.Since(start) < MinIdleTime || apierror.From(err).Code != apierror.Unavailable ||
 			config.FailsOnRefusal && isRefusal(err) {
 			return response, err
 		}

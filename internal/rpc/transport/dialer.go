@@ -1,5 +1,3 @@
-// Package transport connects nodes and clients. Every node has one HTTP port. A peer upgrades
-// one request to a stream, which carries framed messages and calls. docs/internals/rpc.md describes it.
 package transport
 
 import (
@@ -156,7 +154,7 @@ func (d *Dialer) RefreshView() { wakeup.Notify(d.refreshRequest) }
 // this before it opens a log, and after a disconnect, to see a revocation.
 func (d *Dialer) CheckWrite(agent string) error {
 	if denial := d.denial.Load(); denial != nil {
-		if denial.Code == apierror.HistoryMismatch {
+		if d.IsTemporaryDenial(denial) {
 			d.RefreshView()
 		}
 		return denial
@@ -172,7 +170,17 @@ func (d *Dialer) getHistoryMismatch() *apierror.Error {
 	return nil
 }
 
-func (d *Dialer) clearHistoryMismatch() { d.denial.CompareAndSwap(d.getHistoryMismatch(), nil) }
+// IsTemporaryDenial reports whether a later response can end err: the client's own cluster
+// may return to its addresses, and a local proxy may get a new token.
+func (d *Dialer) IsTemporaryDenial(err error) bool {
+	return errors.Is(err, apierror.HistoryMismatch) || IsDenial(err) && d.UsesLocalProxy()
+}
+
+func (d *Dialer) clearTemporaryDenial() {
+	if denial := d.denial.Load(); denial != nil && d.IsTemporaryDenial(denial) {
+		d.denial.CompareAndSwap(denial, nil)
+	}
+}
 
 // IsDenial reports whether the cluster refuses every request of this client.
 func IsDenial(err error) bool {

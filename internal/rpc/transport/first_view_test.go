@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFirstViewIsRequestedAgainAfterATimeout(t *testing.T) {
+func TestFirstViewIsRequestedAgainAfterATimeoutOrEviction(t *testing.T) {
 	t.Parallel()
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		if requestCount.Add(1) == 1 {
-			time.Sleep(connectTimeout)
+			time.Sleep(min(connectTimeout, MinIdleTime))
 			panic(http.ErrAbortHandler)
 		}
 	}))

@@ -63,7 +63,7 @@ func (c *candidate) hasRecovered() bool {
 	return !errors.Is(c.failed.err, apierror.Overloaded) && c.failed.link.getState().recoveredAt.After(c.failedAt)
 }
 
-// hedgedCall is the retry and hedge policy of every call. docs/internals/rpc.md has its rules as a table.
+// hedgedCall is the retry and hedge policy of every call. The package comment has its rules.
 type hedgedCall struct {
 	outboundCall
 	target     Target
@@ -156,9 +156,9 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 		return 0
 	}
 	peer := c.findLink(ranked.node)
-	state := peer.getState()
+	state, callCount := peer.getState(), peer.countCalls()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
-	switch wait := time.Duration(state.callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
+	switch wait := time.Duration(callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
 	case ranked.isLocal && !ranked.isFallback && !state.isSlow(now):
 		return localTier + wait
 	case now.Before(state.slowUntil):
@@ -169,7 +169,7 @@ func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
 		return preferredTier
 	case peer == nil && c.dialer.self == 0:
 		return unconnectedTier
-	case state.callCount >= classPolicies[c.profile.Class].callsPerConnection:
+	case callCount >= classPolicies[c.profile.Class].callsPerConnection:
 		return fullTier + wait
 	default:
 		return connectedTier + wait
@@ -286,10 +286,10 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 		c.latency.AddSample(latency)
 		if c.dialer.Zone != "" && winner.wasConnected {
 			isLate := isPointRead && latency > maxLocalLatency
-			winner.link.updateState(func() { winner.link.recordTimeliness(isLate) })
+			winner.link.recordSample(func() { winner.link.recordTimeliness(isLate) })
 		}
 		if winner.wasConnected && isPointRead {
-			winner.link.updateState(func() {
+			winner.link.recordSample(func() {
 				if !c.profile.IsRepeat || latency > winner.link.getLatency(now, slowPeriod) { // it may have passed a backlog
 					winner.link.latency, winner.link.latencyAt = latency, now
 				}

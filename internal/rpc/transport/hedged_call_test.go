@@ -53,6 +53,6 @@ func TestCallPrefersTheFasterMemberUntilTheOtherSampleIsOld(t *testing.T) {
 	call := newGroupCall(t, now, 80*time.Millisecond, 5*time.Millisecond)
 	require.EqualValues(t, 2, call.selectCandidate(now).node)
 	now = now.Add(5 * slowPeriod)
-	call.findLink(2).latencyAt = now
+	call.findLink(2).updateState(func() { call.findLink(2).latencyAt = now })
 	require.EqualValues(t, 1, call.selectCandidate(now).node)
 }

@@ -29,6 +29,12 @@ type link struct {
 	// carriesMessages means that the endpoint's handler uses the link, and not only calls.
 	carriesMessages atomic.Bool
 
+	// published and callCount are copies for getState, which a call uses about eight times. Thousands of calls
+	// that took the mutex for that would queue on it, and the responses behind them (journal/saturated-client.md).
+	published atomic.Pointer[linkState]
+	callCount atomic.Int64
+
+	// mutex is released by unlock.
 	mutex sync.Mutex
 	linkState
 	calls      map[uint64]*attempt
@@ -40,7 +46,6 @@ type link struct {
 
 // linkState is what the hedging policy knows about a node.
 type linkState struct {
-	callCount   int
 	isConnected bool
 	// isDown means that the last connection or dial failed.
 	isDown     bool
@@ -71,25 +76,51 @@ func (s *linkState) getLatency(now time.Time, halfLife time.Duration) time.Durat
 
 // getState returns the zero state for a nil link.
 func (l *link) getState() linkState {
-	if l == nil {
-		return linkState{}
+	if l != nil {
+		if state := l.published.Load(); state != nil {
+			return *state
+		}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.callCount = len(l.calls)
-	return l.linkState
+	return linkState{}
+}
+
+// countCalls returns the number of calls in flight, which is 0 for a nil link.
+func (l *link) countCalls() int {
+	if l == nil {
+		return 0
+	}
+	return int(l.callCount.Load())
+}
+
+// unlock publishes the changes that were made under the mutex.
+func (l *link) unlock() {
+	if l.callCount.Store(int64(len(l.calls))); l.linkState != l.getState() {
+		l.published.Store(new(l.linkState))
+	}
+	l.mutex.Unlock()
 }
 
 func (l *link) updateState(update func()) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.unlock()
 	update()
+}
+
+// recordSample is updateState for a measurement of one call. If many others will follow, it is dropped rather than wait for the mutex.
+func (l *link) recordSample(update func()) {
+	const minFollowingCount = 16
+	if l.countCalls() < minFollowingCount {
+		l.updateState(update)
+	} else if l.mutex.TryLock() {
+		defer l.unlock()
+		update()
+	}
 }
 
 // startAttempt returns false if the link is closed. Otherwise started is completed exactly once, unless it is cancelled.
 func (l *link) startAttempt(started *attempt, request protocol.CallRequest) bool {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.unlock()
 	if l.isClosed {
 		return false
 	}
@@ -105,7 +136,7 @@ func (l *link) startAttempt(started *attempt, request protocol.CallRequest) bool
 
 func (l *link) cancelAttempt(cancelled *attempt) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.unlock()
 	if l.calls[cancelled.number] != nil {
 		delete(l.calls, cancelled.number)
 		l.queue.push(&protocol.CancelCall{Number: cancelled.number}, 0)
@@ -115,7 +146,7 @@ func (l *link) cancelAttempt(cancelled *attempt) {
 // takeResponses completes the attempts that messages respond to, and returns the other messages.
 func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.unlock()
 	l.receivedAt, l.isSuspect = time.Now(), false
 	others := messages[:0]
 	for _, message := range messages {
@@ -139,7 +170,7 @@ func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
 // recordFailure drops the queue and fails the calls in one step, so that no call waits for a request that was dropped.
 func (l *link) recordFailure(err error) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.unlock()
 	l.isConnected, l.isDown, l.tunnelHost, l.pingedAt = false, true, "", time.Time{}
 	l.queue.takeAll()
 	for _, pending := range l.calls {
@@ -212,7 +243,7 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 	if err != nil {
 		return connectedAt, cmp.Or(context.Cause(ctx), convertHistoryMismatch(err))
 	}
-	e.dialer.clearHistoryMismatch()
+	e.dialer.clearTemporaryDenial()
 	connectedAt = time.Now()
 	peer.updateState(func() { peer.isConnected, peer.isDown, peer.isSuspect = true, false, false })
 	connection.progress.report = func() {
@@ -232,7 +263,7 @@ func (e *Endpoint) runConnection(ctx context.Context, address protocol.Address, 
 func (e *Endpoint) startIdleTimer(key linkKey, peer *link) (timer *time.Timer) {
 	var checkedNumber uint64
 	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
+	defer peer.unlock()
 	timer = time.AfterFunc(idleInterval, func() {
 		e.closeLinkIf(key, func(current *link) bool {
 			if current != peer || peer.isClosed || peer.carriesMessages.Load() {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -45,6 +46,20 @@ func parseSockets(servers []string) (urls []*url.URL, sockets forwardProxies, _ 
 		return nil, nil, apierror.New(apierror.InvalidArgument, "servers are %q, expected only unix:PATH or only URLs", servers)
 	}
 	return urls, sockets, nil
+}
+
+// ResolveSocketPaths returns servers with an absolute path for each socket.
+func ResolveSocketPaths(servers []string) (resolved []string, err error) {
+	for _, server := range servers {
+		if path, isSocket := strings.CutPrefix(strings.TrimSpace(server), SocketPrefix); isSocket {
+			if path, err = filepath.Abs(path); err != nil {
+				return nil, err
+			}
+			server = SocketPrefix + path
+		}
+		resolved = append(resolved, server)
+	}
+	return resolved, nil
 }
 
 // NewServerDialer returns the function that connects to the results of ParseServers: dialTCP, unless servers are sockets.

@@ -65,7 +65,7 @@ func (s *linkState) isPinged() bool { return s.pingedAt.After(s.receivedAt) }
 // sendPing requests call 0, which a node refuses without queueing it. A link has at most one ping in each pingTimeout.
 func (l *link) sendPing(now time.Time) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.unlock()
 	if l.isPinged() || now.Sub(l.pingedAt) < pingTimeout {
 		return
 	}

@@ -76,7 +76,7 @@ func (c *hedgedCall) observeTransfers(ctx context.Context, now time.Time) {
 	}).running
 	for _, duplicate := range receivers {
 		// Only closing the connection stops a frame, so one that has other uses is left alone.
-		if peer := duplicate.running.link; peer != c.newest.link && peer.getState().callCount == 1 && !peer.carriesMessages.Load() {
+		if peer := duplicate.running.link; peer != c.newest.link && peer.countCalls() == 1 && !peer.carriesMessages.Load() {
 			duplicate.running.cancel()
 			duplicate.running = nil
 			c.dialer.getEndpoint().closeLinkIf(c.getLinkKey(duplicate.node), func(l *link) bool { return !l.carriesMessages.Load() })

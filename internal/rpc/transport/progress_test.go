@@ -14,7 +14,8 @@ import (
 func TestCallIsHedgedOnlyOnceItsResponseStopsArriving(t *testing.T) {
 	startedAt, dialer := time.Now(), NewDialer(nil, 0, nil)
 	defer dialer.Close()
-	peer := &link{linkState: linkState{receivingAt: startedAt.Add(time.Minute)}}
+	peer := new(link)
+	peer.updateState(func() { peer.receivingAt = startedAt.Add(time.Minute) })
 	call := &hedgedCall{outboundCall: outboundCall{dialer: dialer}, latency: new(retry.Latency)}
 	call.newest = &attempt{link: peer, startedAt: startedAt}
 	delay, _ := call.planHedge(peer.receivingAt, new(candidate))

@@ -2,6 +2,9 @@ package transport
 
 import "time"
 
+// MinIdleTime is how long a connection must send nothing before a node at its connection limit evicts it.
+const MinIdleTime = time.Second
+
 // Connections.
 const (
 	connectTimeout   = 2 * time.Second

@@ -59,7 +59,7 @@ func (d *Dialer) fetchViewFromNodes(ctx context.Context, listNodes func(*cluster
 	if err != nil {
 		return false, err
 	}
-	if d.clearHistoryMismatch(); newer.View != nil {
+	if d.clearTemporaryDenial(); newer.View != nil {
 		d.Views.Offer(source, newer.View)
 		if !newer.IsIsolated { // it may have missed a move, and would undo the gateway's correction at each refresh
 			d.Views.UpdateAddresses(newer.View, request.UnreachableNodes)
@@ -88,7 +88,7 @@ func (d *Dialer) fetchViewFromGateways(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.clearHistoryMismatch()
+	d.clearTemporaryDenial()
 	d.Views.Update(view)
 	d.Views.UpdateAddresses(view, d.listUnreachableNodes())
 	d.gatewayIndex.Store(uint32(first + offset))

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
@@ -53,7 +52,7 @@ func (s Store) WriteManifest(
 	if err != nil {
 		return checkpoint.File{}, err
 	}
-	file, err := addPage(e.newestPack, root)
+	file, err := e.newestPack.AddFile(makeValueWriter(root))
 	if err = cmp.Or(err, e.olderPack.Finish(), e.newestPack.Finish()); err == nil && s.pages != nil {
 		for written, page := range e.writtenPages {
 			s.pages.Add(written, page)
@@ -173,20 +172,13 @@ func (e *catalogEditor) writePages(slots cluster.SlotSet, isNewest bool, whole c
 		if isNewest && index == len(pages)-1 {
 			pack = e.newestPack
 		}
-		file, err := addPage(pack, page)
+		file, err := pack.AddFile(makeValueWriter(page))
 		if err != nil {
 			return nil, err
 		}
 		references[index], e.writtenPages[file] = checkpoint.PageReference{Selection: computeBounds(page, slots), File: file}, page
 	}
 	return references, nil
-}
-
-func addPage(pack *PackWriter, page *checkpoint.Page) (checkpoint.File, error) {
-	return pack.AddFile(func(output io.Writer) error {
-		_, err := output.Write(encodeValue(page))
-		return err
-	})
 }
 
 func computeBounds(page *checkpoint.Page, slots cluster.SlotSet) checkpoint.Selection {

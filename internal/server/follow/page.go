@@ -1,12 +1,10 @@
 package follow
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"weak"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -14,9 +12,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol/block"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
-
-// concurrentLookupCount changes of one page have their winners looked up at a time.
-const concurrentLookupCount = 16
 
 // page is one response of a resolver. What a follower derives from it serves all followers.
 type page struct {
@@ -34,13 +29,8 @@ type page struct {
 
 type decodedPage struct {
 	blocks []*block.Block
-	// matches maps each protocol.Filter that has been applied to its []selectedChange.
+	// matches maps each protocol.Filter that has been applied to its []block.Reference.
 	matches sync.Map
-}
-
-type selectedChange struct {
-	source   *block.Block
-	position uint64
 }
 
 func newPage(response *protocol.BlockPage) *page {
@@ -62,11 +52,11 @@ func (p *page) decodeBlocks() (*decodedPage, error) {
 	return decoded, nil
 }
 
-func (d *decodedPage) selectChanges(isSelected func(*block.Record) bool) (selected []selectedChange) {
+func (d *decodedPage) selectChanges(isSelected func(*block.Record) bool) (selected []block.Reference) {
 	for _, source := range d.blocks {
 		for index := range source.Records {
 			if isSelected(&source.Records[index]) {
-				selected = append(selected, selectedChange{source, source.GetPosition(index)})
+				selected = append(selected, block.Reference{Source: source, Position: source.GetPosition(index)})
 			}
 		}
 	}
@@ -86,16 +76,15 @@ func (p *page) appendMatches(
 		matches = decoded.selectChanges(func(record *block.Record) bool { return request.Matches(record.Agent, record.Header.Operations) })
 		decoded.matches.Store(request.Filter, matches)
 	}
-	for _, match := range matches.([]selectedChange) {
-		if match.position >= request.From {
-			published, err := history.ExpandChange(ctx, match.source, match.position)
-			if err != nil {
-				return nil, err
-			}
-			changes = append(changes, published)
-		}
+	references := matches.([]block.Reference)
+	for len(references) > 0 && references[0].Position < request.From {
+		references = references[1:]
 	}
-	return changes, nil
+	expanded, err := history.ExpandChanges(ctx, references)
+	if err != nil {
+		return nil, err
+	}
+	return append(changes, expanded...), nil
 }
 
 // getConflicts returns the complete conflicts of the changes that have a deferred winner.
@@ -118,16 +107,13 @@ func (p *page) lookUpConflicts(ctx context.Context, history History) ([]protocol
 	if err != nil {
 		return nil, err
 	}
-	losers := decoded.selectChanges((*block.Record).HasDeferredWinner)
-	conflicts := make([]protocol.CompleteConflicts, len(losers))
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentLookupCount)
-	for index := 0; index < len(losers) && groupContext.Err() == nil; index++ {
-		group.Go(func() error {
-			published, err := history.ExpandChange(groupContext, losers[index].source, losers[index].position)
-			conflicts[index] = protocol.CompleteConflicts{Position: published.Position, Conflicts: published.Conflicts}
-			return err
-		})
+	losers, err := history.ExpandChanges(ctx, decoded.selectChanges((*block.Record).HasDeferredWinner))
+	if err != nil {
+		return nil, err
 	}
-	return conflicts, cmp.Or(group.Wait(), ctx.Err())
+	conflicts := make([]protocol.CompleteConflicts, len(losers))
+	for index, published := range losers {
+		conflicts[index] = protocol.CompleteConflicts{Position: published.Position, Conflicts: published.Conflicts}
+	}
+	return conflicts, nil
 }

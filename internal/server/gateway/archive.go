@@ -182,7 +182,7 @@ func (l *entryList) listEntriesAfter(after string) iter.Seq[change.Entry] {
 // sendArchive responds with the files that listFiles yields after the parameter start_after.
 func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Reader, after string) iter.Seq2[reader.File, error]) error {
 	fixedTime, timeError := reader.ParseArchiveTime(c.query.Get("mtime"))
-	skipsUndecodable, skipError := parseParameter(c.query, "skip_undecodable", "true or false", strconv.ParseBool)
+	skipsUndecodable, skipError := c.parseBool("skip_undecodable")
 	if err := cmp.Or(timeError, skipError); err != nil {
 		return err
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/access/rebase"
 	"github.com/civet-labs/cutlog/internal/model/change"
@@ -30,7 +29,7 @@ func estimateOperationBytes(published *change.Published) int64 {
 
 // serveRebase collects the whole response in the spool, because the last file may still be a merge conflict.
 func (c *call) serveRebase() error {
-	omitsUnchanged, err := parseParameter(c.query, "omit_unchanged", "true or false", strconv.ParseBool)
+	omitsUnchanged, err := c.parseBool("omit_unchanged")
 	if err != nil {
 		return err
 	}

@@ -89,6 +89,14 @@ func parseParameter[T any](query url.Values, name, expected string, parse func(s
 	return value, nil
 }
 
+func (c *call) parseBool(name string) (bool, error) {
+	return parseParameter(c.query, name, "true or false", strconv.ParseBool)
+}
+
+func (c *call) parseUint(name, expected string) (uint64, error) {
+	return parseParameter(c.query, name, expected, func(text string) (uint64, error) { return strconv.ParseUint(text, 10, 64) })
+}
+
 // resolveAt waits for the position that at names, and puts it in the response's headers.
 func (c *call) resolveAt(at string) (uint64, error) {
 	position, err := c.reader.ResolvePublishedPosition(c.queryContext, at)

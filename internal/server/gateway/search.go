@@ -85,18 +85,8 @@ func (c *call) serveSearch() error {
 	if errors.Is(err, errLimitReached) {
 		lines.writeLastLine(map[string]bool{"end": true, "truncated": true})
 		return nil
-	} else if err == nil && matchCount == 0 && query.Prefix != "" {
-		err = c.requireDirectory(position, query.Prefix)
 	}
 	return lines.finish(err)
-}
-
-// requireDirectory keeps a mistyped prefix from looking like an empty result.
-func (c *call) requireDirectory(position uint64, prefix string) error {
-	for _, err := range c.reader.ListFiles(c.request.Context(), position, prefix) {
-		return err
-	}
-	return apierror.New(apierror.NotFound, "there is no directory %q at position %d", prefix, position)
 }
 
 // flushSearch also lets a long search without matches give up its reservation to one that waits.

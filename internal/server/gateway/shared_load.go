@@ -79,6 +79,12 @@ func (c *call) openSharedFile(key any, size int64, fetch fetchFunc) (*spool.Read
 	}
 }
 
+// encodeLoadedLine is encodeLine for a fetchFunc. The encoding of a large value counts as progress for the loads that wait for it.
+func encodeLoadedLine(ctx context.Context, value any, estimatedBytes int) ([]byte, error) {
+	defer transport.ReportComputation(ctx, uint64(estimatedBytes))()
+	return encodeLine(value)
+}
+
 // attemptLoad returns errLoadPreempted if the nodes that fetch needs are down while other loads wait for its reservation.
 func (m *memory) attemptLoad(ctx context.Context, output *spool.Buffer, byteCount int64, fetch fetchFunc) error {
 	source, progress := m.loads.selectTier(byteCount), output.Progress

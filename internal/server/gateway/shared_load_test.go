@@ -76,6 +76,29 @@ func TestQueueThatAdvancesOutlastsTheTimeout(t *testing.T) {
 	})
 }
 
+// The encoding of the largest change can outlast the timeout on a saturated machine.
+func TestSlowEncodingFailsNoLoadThatWaitsForIt(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		loadItem := newItemLoader(t)
+		var loads sync.WaitGroup
+		for index := range 4 {
+			loads.Go(func() {
+				assert.NoError(t, loadItem(index/2, func(ctx context.Context) ([]byte, error) {
+					return encodeLoadedLine(ctx, slowValue{}, 32<<20)
+				}))
+			})
+		}
+		loads.Wait()
+	})
+}
+
+type slowValue struct{}
+
+func (slowValue) MarshalJSON() ([]byte, error) {
+	time.Sleep(3 * loadTimeout)
+	return []byte("1"), nil
+}
+
 func TestLoadInAnOutageReleasesItsReservation(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		loadItem, startTime := newItemLoader(t), time.Now()

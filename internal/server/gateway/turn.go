@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
@@ -24,9 +23,7 @@ type turnResponse struct {
 
 // serveTurn waits until it is the agent's turn to retry a change that lost, or until the request's timeout.
 func (c *call) serveTurn() error {
-	firstPosition, positionError := parseParameter(c.query, "first_position", "a position", func(text string) (uint64, error) {
-		return strconv.ParseUint(text, 10, 64)
-	})
+	firstPosition, positionError := c.parseUint("first_position", "a position")
 	duration, durationError := parseParameter(c.query, "attempt_duration", "a duration such as 500ms", time.ParseDuration)
 	denial := auth.GetPrincipal(c.queryContext).CheckWrite(c.request.PathValue("agent"))
 	if err := errors.Join(denial, positionError, durationError); err != nil {

@@ -15,7 +15,7 @@ const (
 	pageBytes        = 512 << 10
 	pageWork         = 1 << 14
 	positionPageWork = 512
-	// Deferred winners take any time, so a page also ends with the first that is found after pageDuration.
+	// Deferred winners take any time, so a page also ends with the first batch that is found after pageDuration.
 	pageDuration = 250 * time.Millisecond
 	// shortRange positions are read from the blocks in less time than the slots take to list them.
 	shortRange = 256
@@ -46,6 +46,9 @@ type pager struct {
 	deadline        time.Time
 	// isLate means that the winners of the last change were found after deadline.
 	isLate bool
+	// losers have deferred winners, which are looked up together. Until then their elements of changes, at loserIndexes, are empty.
+	losers       []block.Reference
+	loserIndexes []int
 }
 
 // readPage asks the slots for the positions of a filter only if more than shortRange remain.
@@ -58,7 +61,13 @@ func (h *History) readPage(ctx context.Context, query protocol.HistoryQuery) (_ 
 			err = p.readCandidates(ctx)
 		}
 	}
-	return &protocol.HistoryPage{Changes: p.changes, Next: p.getNext()}, err
+	if err == nil {
+		err = p.expandLosers(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.HistoryPage{Changes: p.changes, Next: p.getNext()}, nil
 }
 
 func (p *pager) isDone() bool { return p.query.From > p.query.To || p.isFull() || p.work >= pageWork }
@@ -157,13 +166,33 @@ func (p *pager) addMatches(ctx context.Context, source *block.Block) error {
 	return nil
 }
 
-func (p *pager) addChange(ctx context.Context, source *block.Block, position uint64) (err error) {
-	var published change.Published
+func (p *pager) addChange(ctx context.Context, source *block.Block, position uint64) error {
 	record := source.GetRecord(position)
-	if published.Position = position; !p.query.OmitsLargeChanges || len(record.EncodedHeader) <= protocol.LargeHeaderBytes {
-		published, err = p.history.ExpandChange(ctx, source, position)
-		p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{})
+	if p.query.OmitsLargeChanges && len(record.EncodedHeader) > protocol.LargeHeaderBytes {
+		var omitted change.Published
+		omitted.Position = position
+		p.changes = append(p.changes, omitted)
+		return nil
 	}
-	p.changes, p.isLate = append(p.changes, published), record.HasDeferredWinner() && time.Now().After(p.deadline)
-	return err
+	if p.byteCount += len(record.EncodedHeader) + len(record.Agent) + 2*len(change.Hash{}); !record.HasDeferredWinner() {
+		p.changes = append(p.changes, source.GetPublished(position))
+		return nil
+	}
+	p.losers, p.loserIndexes = append(p.losers, block.Reference{Source: source, Position: position}), append(p.loserIndexes, len(p.changes))
+	if p.changes = append(p.changes, change.Published{}); len(p.losers) < concurrentLookupCount && !time.Now().After(p.deadline) {
+		return nil
+	}
+	return p.expandLosers(ctx)
+}
+
+func (p *pager) expandLosers(ctx context.Context) error {
+	expanded, err := p.history.ExpandChanges(ctx, p.losers)
+	if err != nil {
+		return err
+	}
+	for index, published := range expanded {
+		p.changes[p.loserIndexes[index]] = published
+	}
+	p.losers, p.loserIndexes, p.isLate = nil, nil, time.Now().After(p.deadline)
+	return nil
 }

@@ -112,6 +112,43 @@ func (h *History) ExpandChange(ctx context.Context, source *block.Block, positio
 	return published, nil
 }
 
+// ExpandChanges is ExpandChange for each of references. It runs up to concurrentLookupCount searches at a time.
+func (h *History) ExpandChanges(ctx context.Context, references []block.Reference) (_ []change.Published, err error) {
+	changes := make([]change.Published, len(references))
+	var searchIndexes []int
+	for index, reference := range references {
+		if h.needsSearch(reference) {
+			searchIndexes = append(searchIndexes, index)
+		} else if changes[index], err = h.ExpandChange(ctx, reference.Source, reference.Position); err != nil {
+			return nil, err
+		}
+	}
+	if len(searchIndexes) == 0 {
+		return changes, nil
+	}
+	return transport.RunSuspended(ctx, func(ctx context.Context) ([]change.Published, error) {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(concurrentLookupCount)
+		for _, index := range searchIndexes {
+			group.Go(func() (err error) {
+				if err = ctx.Err(); err == nil {
+					changes[index], err = h.ExpandChange(ctx, references[index].Source, references[index].Position)
+				}
+				return err
+			})
+		}
+		return changes, group.Wait()
+	})
+}
+
+func (h *History) needsSearch(reference block.Reference) bool {
+	if !reference.Source.GetRecord(reference.Position).HasDeferredWinner() {
+		return false
+	}
+	_, found := h.searchCaches.Load().winners.findValue(reference.Source.GetHead(reference.Position).HistoryHash)
+	return !found
+}
+
 // findNamedWinners returns the winner of every conflict of record, since another resolver may defer others, and their memory.
 func (h *History) findNamedWinners(ctx context.Context, position uint64, record *block.Record) (_ []namedWinner, byteCount int, _ error) {
 	query := newWinnerQuery(position, record)

@@ -99,6 +99,34 @@ func TestSlowWinnersEndAPageEarly(t *testing.T) {
 	})
 }
 
+// slowSlots takes delay for each request for winners.
+type slowSlots struct {
+	*resolvertest.History
+	delay time.Duration
+}
+
+func (s slowSlots) FindWinners(ctx context.Context, position uint64, queries []protocol.WinnerQuery) ([]protocol.Winner, error) {
+	retry.Sleep(ctx, s.delay)
+	return s.History.FindWinners(ctx, position, queries)
+}
+
+func TestHistoryLooksUpABoundedNumberOfLosersConcurrently(t *testing.T) {
+	const roundCount, delay = 20, 10 * time.Millisecond
+	for _, isNewestFirst := range []bool{false, true} {
+		clocktest.Run(t, func(t *testing.T) {
+			f, edits := newDeletionFixture(t, roundCount*concurrentLookupCount)
+			for _, edit := range edits {
+				f.source.AddBlock(2, edit)
+				f.addAssertions(1)
+			}
+			f.history = New(f.source, slowSlots{f.source, delay})
+			start := time.Now()
+			f.checkHistory(protocol.HistoryQuery{To: f.getEnd(), NewestFirst: isNewestFirst})
+			require.Equal(t, roundCount*delay, time.Since(start))
+		})
+	}
+}
+
 func TestRetryContinuesTheSearchOfACallerThatTimedOut(t *testing.T) {
 	clocktest.Run(t, func(t *testing.T) {
 		f, edits := newDeletionFixture(t, 1)

@@ -5,7 +5,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
@@ -17,13 +16,11 @@ const (
 	measurementPauseFactor = 100
 )
 
-func storesData(role cluster.Role) bool { return role != cluster.Gateway && role != cluster.Aggregator }
-
 // countNodesOnMachine counts the nodes that store data and have the host of this node's address.
 func (p *process) countNodesOnMachine() (count int) {
 	ownHost, _, _ := net.SplitHostPort(p.Self.Address) // the view's addresses are valid
 	for _, member := range p.Views.Get().Nodes {
-		if host, _, _ := net.SplitHostPort(member.Address); host == ownHost && !member.Removed && storesData(member.Role) {
+		if host, _, _ := net.SplitHostPort(member.Address); host == ownHost && !member.Removed && member.Role.StoresData() {
 			count++
 		}
 	}

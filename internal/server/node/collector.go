@@ -21,7 +21,7 @@ const (
 	defaultGCPercent      = 100
 	// The runtime scales this least heap goal by the percentage too.
 	minHeapBytes = 4 << 20
-	// gatewayMemoryBytes is needed because the budgets of a gateway (docs/internals/gateway.md) count no garbage.
+	// gatewayMemoryBytes is needed because the budgets of a gateway (gateway/memory.go) count no garbage.
 	gatewayMemoryBytes = 1792 << 20
 )
 

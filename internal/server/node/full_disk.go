@@ -18,7 +18,7 @@ var errSpaceAvailable = errors.New("the disk has free space again")
 // selectService returns the role's StartFunc, unless the role can do nothing on its full disk.
 // A log server still serves reads there, and the remaining roles store nothing.
 func (p *process) selectService() StartFunc {
-	if p.storesData() && p.Self.Role != cluster.LogServer && !disk.HasWorkingSpace(p.FS, p.DataDirectory) {
+	if p.Self.Role.StoresData() && p.Self.Role != cluster.LogServer && !disk.HasWorkingSpace(p.FS, p.DataDirectory) {
 		return startSpaceWaiter
 	}
 	return p.options.Roles[p.Self.Role]

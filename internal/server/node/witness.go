@@ -22,7 +22,7 @@ func (r WitnessRecord) isCopied() bool {
 	return r.Origin == protocol.OriginCopy || r.Origin == protocol.OriginRestored
 }
 
-// Witness holds the newest commit that a node has seen, and accepts only what continues it (journal/bug-lost-commits-renumbered.md).
+// Witness holds the newest commit that a node has seen, and accepts only what continues it (journal/bugs/lost-commits-renumbered.md).
 // It is safe for concurrent use, and does no I/O, so the simulator runs it too.
 type Witness struct {
 	mutex       sync.Mutex

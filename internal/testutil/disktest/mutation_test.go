@@ -50,7 +50,7 @@ var mutants = []struct{ path, original, replacement, failingTest string }{
 	{"node/run.go", "disk.GuardFS(p.budget, p.checkDirectory)", "p.budget", "TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
 	{"node/directory_flush.go", " || entry.Type().IsRegular()", "", "TestStartFlushesEveryFileExceptTheLock"},
 	{"node/directory_flush.go", "roots = append(roots, target)", "_ = target", "TestStartFlushesStoresBehindSymlinks"},
-	{"node/resources.go", "if p.storesData() && errors.Is(disk.CheckOpenFile(", "if false && errors.Is(disk.CheckOpenFile(",
+	{"node/resources.go", "if p.Self.Role.StoresData() && errors.Is(disk.CheckOpenFile(", "if false && errors.Is(disk.CheckOpenFile(",
 		"TestNodeDoesNotModifyADirectoryThatReplacesItsOwn"},
 	{"node/current_history.go", "isDamaged := disk.", "isDamaged := false && disk.", "TestStatusGivesTheRemedyForDamageThatStopsANode"},
 	{"logserver/logstore/checkpoint.go", "disk.RemoveDirectory(s.options.FS, ", "s.options.FS.RemoveAll(",

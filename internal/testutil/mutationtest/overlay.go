@@ -46,3 +46,10 @@ func NewCommand(t *testing.T, mutations []Mutation, arguments ...string) *exec.C
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	return exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlayPath, "-vet=off", "."}, arguments...)...)
 }
+
+// RequireFailure runs `go test` with mutation and arguments, and requires the failure of a test whose name starts with test.
+func RequireFailure(t *testing.T, mutation Mutation, test string, arguments ...string) {
+	t.Helper()
+	output, _ := NewCommand(t, []Mutation{mutation}, arguments...).CombinedOutput() // the output tells a failed test from a failed build
+	require.Contains(t, string(output), "--- FAIL: "+test)
+}

@@ -15,6 +15,6 @@ var retentionMutations = []mutation{
 		"planned.FindTree(redaction.From) > redaction.Head", "true"},
 	{"retention: a redaction does not wait for the nodes", sequencerDirectory + "checkpoints/holding_nodes.go",
 		"Health.PurgedGeneration >= generation", "Health.PurgedGeneration >= 0"},
-	{"retention: a redaction does not name a down node", sequencerDirectory + "sequencing/retention_requests.go",
-		"progress.UnpurgedNodes = a.ListHoldingNodes(request.Goal)", ""},
+	{"retention: a redaction does not name a down node", sequencerDirectory + "checkpoints/progress.go",
+		"progress.UnpurgedNodes = a.listHoldingNodes(generation)", ""},
 }

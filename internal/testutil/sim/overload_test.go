@@ -14,7 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-var overloadSeedCount = flag.Uint64("overload-seeds", 10, "the number of seeds of TestOverload")
+var overloadSeedCount = flag.Uint64("overload-seeds", scaleSeedCount(10), "the number of seeds of TestOverload")
 
 func runCapacitySeeds(t *testing.T, seedCount uint64, run func(seed uint64, ledger io.Writer) (string, error)) {
 	if testing.Short() {

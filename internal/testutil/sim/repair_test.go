@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var repairSeedCount = flag.Uint64("repair-seeds", 40, "the number of seeds of TestRepair")
+var repairSeedCount = flag.Uint64("repair-seeds", scaleSeedCount(40), "the number of seeds of TestRepair")
 
 func TestRepair(t *testing.T) {
 	if *tracedSeed != 0 {

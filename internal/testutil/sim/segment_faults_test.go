@@ -21,6 +21,10 @@ func runOnIdleCluster(t *testing.T, script func(*simulation)) {
 }
 
 func runWithNodeCounts(t *testing.T, counts clusterfile.Counts, script func(*simulation)) {
+	runWithScenario(t, counts, func(*scenario) {}, script)
+}
+
+func runWithScenario(t *testing.T, counts clusterfile.Counts, configure func(*scenario), script func(*simulation)) {
 	_, err := runSeed(1, nil, func(s *simulation) {
 		s.scenario = scenario{
 			counts: counts, paths: collidingPaths, maxFlushLatency: time.Millisecond,
@@ -29,6 +33,7 @@ func runWithNodeCounts(t *testing.T, counts clusterfile.Counts, script func(*sim
 				recentFeedBytes: 128 << 20, blockBytes: 48 << 10, callTimeout: 5 * time.Second,
 			},
 		}
+		configure(&s.scenario)
 		require.NoError(t, s.createCluster())
 		s.isHealed = true
 		script(s)

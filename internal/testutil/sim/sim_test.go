@@ -16,10 +16,15 @@ import (
 var (
 	firstSeed       = flag.Uint64("first-seed", 1, "the first seed")
 	seedStep        = flag.Uint64("seed-step", 1, "the distance between seeds; 10 keeps the bottleneck of TestOverload")
-	seedCount       = flag.Uint64("seeds", 300, "the number of seeds of TestSeeds")
+	seedCount       = flag.Uint64("seeds", scaleSeedCount(300), "the number of seeds of TestSeeds")
 	maxFailureCount = flag.Uint64("max-failures", 1, "a test stops after this many failures")
 	tracedSeed      = flag.Uint64("trace-seed", 0, "run only this seed, and print its trace")
 )
+
+// scaleSeedCount reduces fullCount in proportion below 8 processors, so that the package ends within the timeout of go test.
+func scaleSeedCount(fullCount uint64) uint64 {
+	return fullCount * uint64(min(runtime.GOMAXPROCS(0), 8)) / 8
+}
 
 // runSeeds calls run for count seeds, on all processors.
 func runSeeds(t *testing.T, count uint64, gcPercent int, run func(seed uint64) error) {

@@ -59,6 +59,8 @@ type update struct {
 	isLocalEqual bool
 	// blockReason, if set, says why the base has to stay as it is.
 	blockReason string
+	// isRedacted means that the cause of actionAwaitRepair is a redaction of the target.
+	isRedacted bool
 	// replacement is set if the tree has to change. The signatures are those of its two files.
 	replacement                        *replacement
 	stagedSignature, replacedSignature signature
@@ -260,6 +262,7 @@ func (r *syncRun) fetchContents(ctx context.Context, chunk []*update) ([][]byte,
 	items := make([]contentcache.Item, 0, len(missingEntries))
 	skipEntry := func(_ client.Entry, err error) {
 		skipped := chunk[missingIndexes[0]]
+		skipped.isRedacted = errors.Is(err, client.ErrContentRedacted)
 		skipped.action, skipped.blockReason, missingIndexes = actionAwaitRepair, apierror.From(err).Message, missingIndexes[1:]
 	}
 	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(missingEntries), skipEntry) {

@@ -1,9 +1,3 @@
-// Package checkout keeps a plain directory in step with the store.
-//
-// The directory's state records each tracked file's base. A local edit is a
-// difference from the base; Sync moves bases and carries the edits along; Save
-// publishes the edits and makes them the bases. docs/internals/checkout.md explains
-// how each of them recovers from a kill.
 package checkout
 
 import (

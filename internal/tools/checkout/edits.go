@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -145,7 +146,7 @@ func (f *ruleFiles) applyEdits(edits []Edit) *pathrules.Rules {
 	contents := map[string][]byte{}
 	for _, edit := range edits {
 		contents[edit.Base.Path] = nil
-		if edit.Mode == client.ModeFile || edit.Mode == client.ModeExecutable {
+		if change.IsRegularMode(edit.Mode) {
 			contents[edit.Base.Path] = edit.Content
 		}
 	}

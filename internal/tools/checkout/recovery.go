@@ -69,7 +69,7 @@ func (r *syncRun) recoverStagedFiles() error {
 		if err := codec.Decode([]byte(intents[path]), &committed); err != nil {
 			return err
 		}
-		isInstalled := isLogged[formatLogLine(committed.stagedPath)] || r.isInLoggedDirectory(isLogged, path, committed.stagedPath)
+		isInstalled := isLogged[formatLogLine(committed.stagedPath)] || isInLoggedDirectory(isLogged, committed.stagedPath)
 		result, err := r.recoverIntent(cursor, path, &committed, isInstalled)
 		if err != nil {
 			return fmt.Errorf("recover %q: %w", path, err)

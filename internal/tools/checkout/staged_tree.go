@@ -14,6 +14,9 @@ import (
 // The first sync stages each new file at its own path below one directory, the staged tree.
 // One rename then installs a whole directory. Intents, flushes and recovery are those of any staged file (journal/checkout-cpu.md).
 
+// stagedLineSuffix marks a line of installLog for a file that existed just before the renames. No staged path ends with it.
+const stagedLineSuffix = "/"
+
 // selectStagedTree returns "" if the batch must stage its files separately.
 func (r *syncRun) selectStagedTree() string {
 	if r.GetPosition() != 0 || r.lazy != nil || r.aliases != nil || r.lacksAtomicExchange.Load() {
@@ -72,6 +75,7 @@ func (r *syncRun) installStagedTree(ctx context.Context, staged []*update) error
 func (r *syncRun) renameDirectories(nested []*update) (moved, remaining []*update) {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
+	r.logStagedFiles(cursor, nested)
 	var lastParent, lastInstalled string
 	for _, u := range nested {
 		parent := localfs.GetParentPath(u.target.Path)
@@ -89,12 +93,22 @@ func (r *syncRun) renameDirectories(nested []*update) (moved, remaining []*updat
 	return moved, remaining
 }
 
-// isInLoggedDirectory reports whether the line of a directory shows that the file at path came from stagedPath.
-// An absent file may have been deleted before that directory's rename, so only its own line counts.
-func (r *syncRun) isInLoggedDirectory(isLogged map[string]bool, path, stagedPath string) bool {
+// logStagedFiles records which files still exist, so that the line of a directory above them shows their installation.
+func (r *syncRun) logStagedFiles(cursor *localfs.Cursor, nested []*update) {
+	lines := make([]string, 0, len(nested))
+	for _, u := range nested {
+		if directory, name, err := cursor.OpenParent(u.replacement.stagedPath); err == nil && localfs.HasPath(directory, name) {
+			lines = append(lines, u.replacement.stagedPath+stagedLineSuffix)
+		}
+	}
+	r.logInstallation(lines...)
+}
+
+// isInLoggedDirectory reports whether the rename of a directory has installed the file at stagedPath.
+func isInLoggedDirectory(isLogged map[string]bool, stagedPath string) bool {
 	for directory := localfs.GetParentPath(stagedPath); directory != ""; directory = localfs.GetParentPath(directory) {
 		if isLogged[formatLogLine(directory)] {
-			return r.hasPath(path)
+			return isLogged[formatLogLine(stagedPath+stagedLineSuffix)]
 		}
 	}
 	return false
@@ -128,7 +142,6 @@ func (r *syncRun) installAncestor(cursor *localfs.Cursor, path string) string {
 
 // confirmInstallations blocks the files that were deleted before their directory's rename, which would pass for the user's deletions.
 func (r *syncRun) confirmInstallations(cursor *localfs.Cursor, chunk []*update, renameTime uint64) error {
-	installed := make([]string, 0, len(chunk))
 	for _, u := range chunk {
 		var info fs.FileInfo
 		directory, name, err := cursor.OpenParent(u.target.Path)
@@ -141,10 +154,9 @@ func (r *syncRun) confirmInstallations(cursor *localfs.Cursor, chunk []*update, 
 		} else if err != nil {
 			return err
 		}
-		if installed = append(installed, u.replacement.stagedPath); computeSignature(info) == u.stagedSignature {
+		if computeSignature(info) == u.stagedSignature {
 			u.signature = u.stagedSignature.discardIfRacy(renameTime)
 		}
 	}
-	r.logInstallation(installed...)
 	return nil
 }

@@ -62,6 +62,10 @@ func TestRecoveryOfAStagedDirectory(t *testing.T) {
 			defer f.renameDirectories(updates)
 			return f.root.Remove(updates[0].replacement.stagedPath)
 		}, 0},
+		"deleted after the rename": {func(f *raceFixture, updates []*update) error {
+			f.renameDirectories(updates)
+			return f.root.Remove(path)
+		}, 2},
 		"deleted after the installation": {func(f *raceFixture, updates []*update) error {
 			return errors.Join(f.installStagedTree(f.t.Context(), updates), f.root.Remove(path))
 		}, 2},

@@ -18,7 +18,7 @@ const stateFormatVersion = 4
 // undecodableBase, as a value in unalignedBucket, says that the path's base version does not decode.
 const undecodableBase = "undecodable"
 
-// The buckets of the state database. Most are keyed by path; docs/formats/checkout.md has the layouts.
+// The buckets of the state database. Most are keyed by path; the package comment has the layouts.
 var (
 	metadataBucket = []byte("metadata")
 	// recordsBucket holds the base of every tracked file.
@@ -108,9 +108,7 @@ func getEntryState(entry *client.Entry) fileState { return fileState{entry.Mode,
 
 func (s fileState) isAbsent() bool { return s.mode == 0 }
 
-func (s fileState) isRegular() bool {
-	return s.mode == client.ModeFile || s.mode == client.ModeExecutable
-}
+func (s fileState) isRegular() bool { return change.IsRegularMode(s.mode) }
 
 func (s fileState) computeDigestTerm(path string) client.Hash {
 	if s.isAbsent() {

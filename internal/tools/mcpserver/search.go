@@ -10,7 +10,6 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/search"
-	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
 
 const (
@@ -69,7 +68,7 @@ func (t *tools) searchFiles(ctx context.Context, input searchFilesInput) (any, e
 	result, page := map[string]any{"position": cursor.Position}, newListPage[search.JSONMatch](input.Limit, maxPageBytes-maxDetailBytes)
 	for event, err := range snapshot.SearchEvents(ctx, query) {
 		if err != nil {
-			return nil, err
+			return nil, explainMissingPath(err, query.Prefix, listingAdvice)
 		}
 		form := search.NewJSONMatch(makeExcerpt(event.Match, &query))
 		if event.Unreadable != nil {
@@ -81,11 +80,8 @@ func (t *tools) searchFiles(ctx context.Context, input searchFilesInput) (any, e
 		}
 		cursor.Path, cursor.Line = []byte(event.Path), event.Line
 	}
-	if result["matches"] = page.items; len(page.items) > 0 {
-		return result, nil
-	}
-	err = pathkind.Check(ctx, snapshot, query.Prefix, pathkind.Directory)
-	return result, explainMissingPath(err, query.Prefix, listingAdvice)
+	result["matches"] = page.items
+	return result, nil
 }
 
 func makeExcerpt(match client.Match, query *client.SearchQuery) client.Match {

@@ -119,7 +119,7 @@ func (f *fileSystem) openBackingFile(opened *node, flags int) (*os.File, error) 
 		file = os.NewFile(uintptr(descriptor), name)
 		return err
 	})
-	if err != nil && (ignoreAbsence(err) == nil || isErrno(err, syscall.ELOOP)) {
+	if err != nil && (ignoreAbsence(err) == nil || errors.Is(err, syscall.ELOOP)) {
 		return nil, syscall.ESTALE
 	} else if err != nil {
 		return nil, err

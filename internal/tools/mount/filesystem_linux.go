@@ -65,8 +65,6 @@ func newFileSystem(ctx context.Context, backing *os.File, store *client.Client, 
 // Init implements fuse.RawFileSystem, as do the other exported methods.
 func (f *fileSystem) Init(server *fuse.Server) { f.server = server }
 
-func isErrno(err error, expected syscall.Errno) bool { return errors.Is(err, expected) }
-
 // remoteError is a failure of the cluster or of the state. It gives EIO, whatever errno it wraps.
 type remoteError struct{ error }
 

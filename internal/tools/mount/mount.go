@@ -1,7 +1,3 @@
-// Package mount serves a lazy checkout through FUSE.
-//
-// The mount shows the backing directory on top of the stored tree. The backing directory is a checkout of only
-// the paths that were touched, so the commands of package checkout run on it unchanged. docs/internals/mount.md has the protocols.
 package mount
 
 import (

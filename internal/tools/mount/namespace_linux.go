@@ -56,7 +56,7 @@ func (f *fileSystem) applyClaim(claim checkout.Claim) error {
 	changed, err := f.local.ApplyClaim(f.ctx, f.tree, claim)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.isClaiming = false; isErrno(err, syscall.ENOSPC) {
+	if f.isClaiming = false; errors.Is(err, syscall.ENOSPC) {
 		return err
 	} else if err != nil {
 		return remoteError{err}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"path"
@@ -68,7 +69,7 @@ func getRootName(path string) string {
 
 // ignoreAbsence also accepts a file in place of a directory.
 func ignoreAbsence(err error) error {
-	if localfs.IsAbsent(err) || isErrno(err, syscall.ENOTDIR) {
+	if localfs.IsAbsent(err) || errors.Is(err, syscall.ENOTDIR) {
 		return nil
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
@@ -43,7 +44,7 @@ func (p *Plan) buildConflictingEdit(ctx context.Context, file *File) (*checkout.
 	}
 	var sides [][]byte
 	for side, err := range loadContents(ctx, p.store, []version{kept, file.result}) {
-		if isUnreadable(err) || linediff.IsBinary(side.content) {
+		if apierror.IsUnreadable(err) || linediff.IsBinary(side.content) {
 			return nil, nil
 		} else if err != nil {
 			return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
@@ -59,9 +60,7 @@ func (v *version) getFile() filemerge.File { return filemerge.File{Mode: v.Mode,
 
 func (v *version) isAbsent() bool { return v.Mode == 0 }
 
-func (v *version) isRegular() bool {
-	return v.Mode == client.ModeFile || v.Mode == client.ModeExecutable
-}
+func (v *version) isRegular() bool { return change.IsRegularMode(v.Mode) }
 
 func (v *version) equals(other *version) bool {
 	return v.Mode == other.Mode && v.SHA256 == other.SHA256
@@ -97,7 +96,7 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	}
 	var inputs []version // ours, and then the base and the target of a step
 	for loaded, err := range loadContents(ctx, m.store, versions) {
-		if isUnreadable(err) {
+		if apierror.IsUnreadable(err) {
 			return m.resolveFile(current, steps[len(steps)-1].target), ReasonUnmergeable, nil
 		} else if err != nil {
 			return version{}, "", err
@@ -112,10 +111,8 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	return inputs[0], reason, nil
 }
 
-func isUnreadable(err error) bool { return apierror.IsUnreadable(err) }
-
 // loadContents yields versions with their contents, in order, and reads ahead within a bounded amount of memory.
-// It continues after an error for which isUnreadable is true.
+// It continues after an error for which apierror.IsUnreadable is true.
 func loadContents(ctx context.Context, store *client.Client, versions []version) iter.Seq2[version, error] {
 	entries := make([]client.Entry, len(versions))
 	for index := range versions {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
@@ -247,7 +248,7 @@ func (p *Plan) checkContents(ctx context.Context, files []*File) error {
 	}
 	puts := slices.DeleteFunc(slices.Clone(files), func(file *File) bool { return !file.IsPending() || file.IsDeletion() })
 	for result, err := range loadResults(ctx, p.store, puts) {
-		if err != nil && !isUnreadable(err) {
+		if err != nil && !apierror.IsUnreadable(err) {
 			return err
 		}
 		if err != nil || result.Size > change.MaxFileBytes || gitrules.ValidateFile(result.Path, result.Mode, result.content) != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
 	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
@@ -76,7 +77,7 @@ func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record
 	var texts, repeatedTexts []removedText
 	var previousCounts lineCounts
 	for loaded, err := range loadContents(ctx, p.store, slices.Concat([]version{earlier.after, earlier.before, earlier.after}, versions)) {
-		if isUnreadable(err) {
+		if apierror.IsUnreadable(err) {
 			loaded.content = append([]byte{0}, loaded.SHA256[:]...) // compared as a binary file
 		} else if err != nil {
 			return found, err

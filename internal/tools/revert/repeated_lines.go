@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
@@ -62,7 +63,7 @@ func (p *Plan) hasRepeatedText(ctx context.Context, file *File) (isFound bool, _
 		return false, nil
 	}
 	for result, err := range loadResults(ctx, p.store, []*File{file}) {
-		if err != nil && !isUnreadable(err) {
+		if err != nil && !apierror.IsUnreadable(err) {
 			return false, err
 		}
 		counts := countLines(result.content)

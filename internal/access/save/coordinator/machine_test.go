@@ -226,7 +226,6 @@ func TestMutations(t *testing.T) {
 		"TestDenialOf":     {Path: "lookup.go", Original: "boot.seenTime < l.minAppendTime", Replacement: "true"},
 		"TestLookupLeaves": {Path: "lookup.go", Original: " || l.isDurable && now >= l.graceEnd", Replacement: ""},
 	} {
-		output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", test).CombinedOutput()
-		require.Contains(t, string(output), "--- FAIL: "+test)
+		mutationtest.RequireFailure(t, mutation, test, "-run", test)
 	}
 }

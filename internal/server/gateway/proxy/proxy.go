@@ -1,4 +1,3 @@
-// Package proxy serves the gateway's API on a Unix socket, with the rights of one token. docs/internals/gateway.md describes it.
 package proxy
 
 import (
@@ -80,7 +79,12 @@ func Run(ctx context.Context, options Options) error {
 func (p *proxy) serveRequest(writer http.ResponseWriter, request *http.Request) error {
 	if p.needsReconnection(request) {
 		if err := p.reconnect(request); err != nil {
-			writer.Header().Set(transport.HistoryHeader, "") // clients take a response without it for a foreign server's
+			// A client takes a response for a foreign server's unless it has this header, and a refusal unless it names the client's history.
+			historyID := ""
+			if errors.Is(err, apierror.Unauthenticated) {
+				historyID = request.Header.Get(transport.HistoryHeader)
+			}
+			writer.Header().Set(transport.HistoryHeader, historyID)
 			return err
 		}
 	}

@@ -33,6 +33,5 @@ func TestChangeWhoseOutcomePrecededTheFeedIsNotDenied(t *testing.T) {
 func TestMutationOfTheServedPositionIsCaught(t *testing.T) {
 	const failingTest = "TestChangeWhoseOutcomePrecededTheFeedIsNotDenied"
 	mutation := mutationtest.Mutation{Path: "delivery/machine.go", Original: "m.RecordServedPosition(outcome.Position)"}
-	output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", failingTest).CombinedOutput()
-	require.Contains(t, string(output), "--- FAIL: "+failingTest)
+	mutationtest.RequireFailure(t, mutation, failingTest, "-run", failingTest)
 }

@@ -1,4 +1,3 @@
-// Package searcher computes the pages of a search in an indexer's slots. docs/internals/search.md describes it.
 package searcher
 
 import (

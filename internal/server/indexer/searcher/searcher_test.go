@@ -359,9 +359,7 @@ func TestMutations(t *testing.T) {
 		"beyond through": {Path: candidates, Original: " || selection.Position > s.getThrough()", Replacement: ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			command := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", "^TestSearch")
-			output, _ := command.CombinedOutput() // the output tells a failed test from a failed build
-			require.Contains(t, string(output), "--- FAIL: TestSearch")
+			mutationtest.RequireFailure(t, mutation, "TestSearch", "-run", "^TestSearch")
 		})
 	}
 }

@@ -1,6 +1,3 @@
-// Package searchindex selects the files that a search must read. It is only in memory, covers only the
-// slots that were searched, and gets a version's filter from the first search that reads that version.
-// docs/internals/search.md describes it.
 package searchindex
 
 import (

@@ -200,9 +200,7 @@ func TestRedactionMutantsAreDetected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			command := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", "TestRedactionAgreesWithModel/seed=[0-2]$")
-			output, _ := command.CombinedOutput()
-			require.Contains(t, string(output), "--- FAIL: TestRedactionAgreesWithModel")
+			mutationtest.RequireFailure(t, mutation, "TestRedactionAgreesWithModel", "-run", "TestRedactionAgreesWithModel/seed=[0-2]$")
 		})
 	}
 }

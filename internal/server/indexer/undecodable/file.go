@@ -1,4 +1,3 @@
-// Package undecodable stores the list of versions that do not decode, on an indexer and, as a copy, on each sequencer.
 package undecodable
 
 import (
@@ -16,7 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
 
-// undecodableFileName is described in docs/formats/slots.md.
+// undecodableFileName is described in the package comment.
 const undecodableFileName = "undecodable-v1"
 
 // Problems describes each version that does not decode.

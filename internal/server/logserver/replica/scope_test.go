@@ -8,6 +8,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/mutationtest"
 )
 
 func TestReplicaEnforcesTheScopeOfAGrant(t *testing.T) {
@@ -33,5 +34,14 @@ func TestReplicaEnforcesTheScopeOfAGrant(t *testing.T) {
 		server.Step(shard.now, writerAddress, &protocol.Append{Segment: segment.ID, Grant: grant, Record: record})
 		server.flush()
 		require.Equal(t, test.isAllowed, len(takeMessages[protocol.Acknowledge](shard)) == 1, "%+v", test)
+	}
+}
+
+// The simulator has no tokens, so TestReplicaEnforcesTheScopeOfAGrant must catch these.
+func TestScopeMutations(t *testing.T) {
+	const test = "TestReplicaEnforcesTheScopeOfAGrant"
+	for _, original := range []string{"scope.CheckExpiry(), ", "scope.CheckPaths(header), "} {
+		output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{{Path: "validate.go", Original: original}}, "-run", test).CombinedOutput()
+		require.Contains(t, string(output), "--- FAIL: "+test, original)
 	}
 }

@@ -1,4 +1,3 @@
-// Package logtable holds the last change of every log: the recently used ones in memory, and the others in pages on disk.
 package logtable
 
 import (

@@ -1,6 +1,3 @@
-// Package ordering is the I/O-free state machine at the front of a resolver. It
-// collects headers, asks the sequencer leader to cut the tails whose headers it
-// holds, follows the committed cuts, and hands out the changes in position order.
 package ordering
 
 import (

@@ -56,7 +56,8 @@ type Archiver struct {
 }
 
 func newArchiver(c *Controller) *Archiver {
-	a := &Archiver{Term: c.Term, checkpoints: c, url: c.State.View.ArchiveURL, catalog: new(checkpoint.Catalog), coveredAt: c.Now}
+	a := &Archiver{Term: c.Term, checkpoints: c, url: c.State.View.ArchiveURL, catalog: new(checkpoint.Catalog)}
+	a.coveredAt = c.CheckpointLag.Since
 	a.sweeper.archiver, a.scrubber.archiver, a.rebuilder.archiver, a.restoreCopy.archiver = a, a, a, a
 	return a
 }

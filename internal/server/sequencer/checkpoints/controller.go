@@ -1,4 +1,3 @@
-// Package checkpoints runs the attempts at checkpoints, writes their markers, and trims what they cover.
 package checkpoints
 
 import (

@@ -6,9 +6,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-// ListHoldingNodes returns the nodes that may hold content that generation has removed, even if they are down or removed.
+// listHoldingNodes returns the nodes that may hold content that generation has removed, even if they are down or removed.
 // A node that has rejoined counts only under its new ID, which has the same directory.
-func (a *Archiver) ListHoldingNodes(generation uint64) []cluster.Node {
+func (a *Archiver) listHoldingNodes(generation uint64) []cluster.Node {
 	return slices.DeleteFunc(slices.Clone(a.State.View.Nodes), func(node cluster.Node) bool {
 		if node.Removed {
 			if newest, _ := a.State.View.FindNodeByName(node.Name); newest.ID != node.ID {
@@ -19,9 +19,9 @@ func (a *Archiver) ListHoldingNodes(generation uint64) []cluster.Node {
 	})
 }
 
-// listUnpurgedNodes returns those of ListHoldingNodes that a collection waits for.
+// listUnpurgedNodes returns those of listHoldingNodes that a collection waits for.
 func (a *Archiver) listUnpurgedNodes(generation uint64) (unpurged []cluster.NodeID) {
-	for _, node := range a.ListHoldingNodes(generation) {
+	for _, node := range a.listHoldingNodes(generation) {
 		if !node.Removed && !a.Peers.IsDown(node.ID) {
 			unpurged = append(unpurged, node.ID)
 		}

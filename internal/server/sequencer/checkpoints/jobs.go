@@ -15,6 +15,9 @@ const (
 	// jobRepeatInterval separates the copies of a job. After maxUnansweredCount of them without a response, it goes to another node.
 	jobRepeatInterval  = round.Lease
 	maxUnansweredCount = 3
+	// Progress postpones a job's deadline to at most maxTimeoutCount timeouts after its assignment, because one node may be far slower
+	// than the others. An earlier copy would only add load if the archive or the log servers are the bottleneck.
+	maxTimeoutCount = 8
 )
 
 // job is an upload that the attempt waits for. It is repeated within the attempt for as long as it fails:
@@ -26,12 +29,37 @@ type job struct {
 	unansweredCount int
 	// At deadline another node gets the job too. The first may only be slow, so its result still counts, and timeout doubles.
 	deadline, timeout time.Duration
+	// assignedAt and uploadedBytes are those of node.
+	assignedAt    time.Duration
+	uploadedBytes uint64
+	// triedNodes have got the job. uploaders are those of them that have reported no failure since.
+	triedNodes, uploaders []cluster.NodeID
 	// retry.retryAt is the time of the next copy.
 	retry retryState
 	// lackingMembers have failed on a record that no log server has.
 	lackingMembers []cluster.NodeID
 	// trimmedNodes have failed in a rebuild on data that they have trimmed.
 	trimmedNodes []cluster.NodeID
+}
+
+func (j *job) assignNode(node cluster.NodeID, now time.Duration) {
+	j.node, j.unansweredCount, j.uploadedBytes, j.assignedAt, j.deadline = node, 0, 0, now, now+j.timeout
+	if !slices.Contains(j.triedNodes, node) {
+		j.triedNodes = append(j.triedNodes, node)
+	}
+	if !slices.Contains(j.uploaders, node) {
+		j.uploaders = append(j.uploaders, node)
+	}
+}
+
+func (j *job) removeUploader(node cluster.NodeID) {
+	j.uploaders = slices.DeleteFunc(j.uploaders, func(id cluster.NodeID) bool { return id == node })
+}
+
+func (j *job) recordProgress(uploadedBytes uint64, now time.Duration) {
+	if j.unansweredCount = 0; uploadedBytes > j.uploadedBytes {
+		j.uploadedBytes, j.deadline = uploadedBytes, min(now+j.timeout, j.assignedAt+maxTimeoutCount*j.timeout)
+	}
 }
 
 func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluster.AcceptedLosses) {
@@ -94,7 +122,7 @@ func (a *Archiver) sendJobs() {
 			}
 		}
 		if candidates := a.listCandidates(due); len(candidates) > 0 && !slices.Contains(candidates, due.node) {
-			due.node, due.unansweredCount, due.deadline = a.chooseUploader(candidates), 0, a.Now+due.timeout
+			due.assignNode(a.chooseUploader(due, candidates), a.Now)
 		}
 		if due.retry.retryAt = a.Now + jobRepeatInterval; due.node != 0 {
 			due.unansweredCount++
@@ -131,10 +159,21 @@ func (a *Archiver) listCandidates(due *job) []cluster.NodeID {
 }
 
 // chooseUploader prefers a healthy node that does not lag, and then the one whose last failure of a job is oldest.
-func (a *Archiver) chooseUploader(candidates []cluster.NodeID) cluster.NodeID {
+// Any other node gets a job only after each of those has had it.
+func (a *Archiver) chooseUploader(due *job, candidates []cluster.NodeID) cluster.NodeID {
+	isCurrent := func(id cluster.NodeID) bool {
+		position := a.Peers.GetPeer(id).Health.Position
+		return a.Peers.IsResponsive(id) && (position >= a.attempt.planned.Head.Position || !a.Peers.IsLagging(position))
+	}
+	preferred := slices.DeleteFunc(slices.Clone(candidates), func(id cluster.NodeID) bool {
+		return !isCurrent(id) || slices.Contains(due.triedNodes, id)
+	})
+	if len(preferred) > 0 {
+		candidates = preferred
+	}
 	getPenalty := func(id cluster.NodeID) time.Duration {
 		candidate := a.Peers.GetPeer(id)
-		if !a.Peers.IsResponsive(id) || a.Peers.IsLagging(candidate.Health.Position) {
+		if !isCurrent(id) {
 			// The penalty is finite, because the healthy candidates may fail for ever.
 			return candidate.JobFailedAt + a.Limits.JobTimeout
 		}
@@ -157,31 +196,37 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 		a.handleHead(from, result)
 	case index < 0:
 	case result.IsDone:
+		// The next job should go to the same node, because any other would abandon its background rewrite.
+		a.Peers.GetPeer(from).JobFailedAt = 0
 		current.jobs = slices.Delete(current.jobs, index, index+1)
 		current.edit.Added = append(current.edit.Added, result.Edit.Added...)
 		current.edit.Removed = append(current.edit.Removed, result.Edit.Removed...)
 		current.isCollected = current.isCollected && result.IsCollected
 	case current.jobs[index].node != from:
+		if result.Failure != "" {
+			current.jobs[index].removeUploader(from)
+		}
 	case result.Failure != "":
 		failed := current.jobs[index]
 		remedy := a.recordMissingRecord(failed, from, result)
-		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s%s", a.describeJob(failed), result.Failure, remedy))
+		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s%s", a.describeJob(failed, from), result.Failure, remedy))
+		failed.removeUploader(from)
 		if a.unassignJob(failed); current.isRebuild {
 			a.rebuilder.recordJobFailure(failed, from, result)
 		}
 	default:
-		current.jobs[index].unansweredCount = 0
+		current.jobs[index].recordProgress(result.UploadedBytes, a.Now)
 	}
 	a.advanceAttempt()
 }
 
-func (a *Archiver) describeJob(described *job) string {
+func (a *Archiver) describeJob(described *job, uploaders ...cluster.NodeID) string {
 	description := "the upload of the history"
 	if described.Kind == protocol.SlotJob {
 		description = "the upload of slots"
 	}
-	if described.node != 0 {
-		description += " by " + a.GetNodeName(described.node)
+	if len(uploaders) > 0 {
+		description += " by " + a.FormatNodeNames(uploaders)
 	}
 	return description
 }

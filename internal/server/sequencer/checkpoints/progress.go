@@ -39,7 +39,11 @@ func (a *Archiver) DescribeCheckpointWait() string {
 		silent := slices.DeleteFunc(a.State.View.ListResolvers(), func(id cluster.NodeID) bool { return current.heads[id].Position != 0 })
 		return fmt.Sprintf("the hashes at position %d from %s%s", current.planned.Head.Position, a.FormatNodeNames(silent), current.headFailure)
 	case current != nil && len(current.jobs) > 0:
-		return a.describeJob(current.jobs[0])
+		description := a.describeJob(current.jobs[0], current.jobs[0].uploaders...)
+		if len(current.jobs) > 1 {
+			description += fmt.Sprintf(" (%d uploads are unfinished)", len(current.jobs))
+		}
+		return description
 	}
 	return cmp.Or(a.step, "the next checkpoint")
 }
@@ -73,7 +77,11 @@ func (a *Archiver) DescribeCollectionWait(generation uint64) string {
 
 // PollCollection serves protocol.PollCollection.
 func (a *Archiver) PollCollection(generation uint64) *protocol.Progress {
-	return &protocol.Progress{Goal: generation, Position: a.marked.Head.Position, WaitsFor: a.DescribeCollectionWait(generation)}
+	progress := &protocol.Progress{Goal: generation, Position: a.marked.Head.Position, WaitsFor: a.DescribeCollectionWait(generation)}
+	if progress.WaitsFor == "" {
+		progress.UnpurgedNodes = a.listHoldingNodes(generation)
+	}
+	return progress
 }
 
 // GetLag returns for how long some change has been in no checkpoint with a marker.

@@ -15,7 +15,7 @@ func SendTrimPositions(env *controller.Environment, from protocol.Address, query
 	first, _ := protocol.SearchFloors(positions, query.From)
 	end := min(first+env.Limits.TrimPositionPageCount, len(positions))
 	page := &protocol.Floors{
-		Shard: query.Shard, Checkpoint: committed.Number, Position: committed.Head.Position, CollectedGeneration: committed.CollectedGeneration,
+		Shard: query.Shard, Checkpoint: committed.Number, CollectedGeneration: committed.CollectedGeneration,
 		From: query.From, Through: committed.LastSegment, Live: positions[first:end:end], IsLast: end == len(positions),
 	}
 	if !page.IsLast {

@@ -1,13 +1,3 @@
-// Package consensus replicates a deterministic application with Raft.
-//
-// A Node is a state machine without I/O, clock or goroutine. Its owner
-// serializes all calls. Step, Tick, Propose and the other inputs only queue
-// work; Process performs it and is the only method that calls the Application,
-// so the owner calls Process after each batch of inputs and whenever the
-// Storage completes an operation. Callbacks may call any method except Process.
-//
-// Every start passes the start gate (gate.go), because a node cannot know
-// whether its disk is current.
 package consensus
 
 import (
@@ -76,8 +66,6 @@ type Status struct {
 	Leadership
 	Applied    uint64
 	Membership Membership
-	// IsMember is false on a spare and on a removed node.
-	IsMember bool
 	// IsCurrent is set once the node has passed the start gate and reached its floor.
 	IsCurrent bool
 	// Waiting says in plain terms what the node waits for, and for whom. It is

@@ -83,7 +83,6 @@ func TestMutantsThatKeepADiscardedLogAreDetected(t *testing.T) {
 		"TestRepeatedGateForgetsAnEntryThatNoVoterHas": "g.hasPassed {\n\t\tg.forgetCommitted()",
 	} {
 		mutation := mutationtest.Mutation{Path: "gate.go", Original: original, Replacement: "false && " + original}
-		output, _ := mutationtest.NewCommand(t, []mutationtest.Mutation{mutation}, "-run", "^"+test+"$").CombinedOutput()
-		require.Contains(t, string(output), "--- FAIL: "+test)
+		mutationtest.RequireFailure(t, mutation, test, "-run", "^"+test+"$")
 	}
 }

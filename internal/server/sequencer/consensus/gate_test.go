@@ -223,5 +223,6 @@ func TestSpareIdlesUntilAdded(t *testing.T) {
 	changeMembership(t, g, AddLearner, spare)
 	require.ErrorIs(t, leader.node.ChangeMembership(PromoteLearner, spare.id, nil, nil), ErrLearnerBehind)
 	require.True(t, g.waitForConvergence(time.Second))
-	require.True(t, spare.node.GetStatus().IsMember)
+	require.True(t, spare.node.GetStatus().Membership.Contains(spare.id))
+	require.False(t, spare.node.gate.isIdle)
 }

@@ -398,7 +398,6 @@ func (n *Node) GetStatus() Status {
 		Leadership: n.leadership,
 		Applied:    n.applied.Entry.Index,
 		Membership: n.applied.Membership,
-		IsMember:   n.applied.Membership.Contains(n.config.Self) && !n.gate.isIdle,
 		IsCurrent:  n.gate.isCurrent,
 		Waiting:    n.describeWaiting(),
 	}

@@ -48,6 +48,7 @@ type Environment struct {
 	Peers *liveness.Tracker
 	// IsShortOfSpace means that this sequencer's disk needs covered rows to be deleted.
 	IsShortOfSpace bool
+	CheckpointLag  CheckpointLag
 
 	Leadership consensus.Leadership
 	// ServingTerm is nil unless this sequencer leads, and has finished its takeover.

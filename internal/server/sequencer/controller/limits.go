@@ -55,7 +55,7 @@ type Limits struct {
 	ConcurrentMoves                                      int
 	// LogCount limits the agent names of a history.
 	LogCount int
-	// JobTimeout is how long an upload runs before another node gets it too.
+	// JobTimeout is how long an upload runs without progress before another node gets it too.
 	CheckpointInterval, JobTimeout, RestorePointInterval time.Duration
 }
 

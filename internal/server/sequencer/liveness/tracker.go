@@ -53,9 +53,6 @@ func (t *Tracker) ScaleTimeout(base time.Duration) time.Duration {
 	return base * time.Duration(t.heartbeatMultiplier)
 }
 
-// FindPeer is GetPeer, but returns nil instead of starting to track the node.
-func (t *Tracker) FindPeer(id cluster.NodeID) *Peer { return t.peers[id] }
-
 // ListPeers returns, in ascending order, the nodes that GetPeer has been asked for.
 func (t *Tracker) ListPeers() []cluster.NodeID { return slices.Sorted(maps.Keys(t.peers)) }
 
@@ -95,7 +92,7 @@ type Peer struct {
 	// joinVersion is the view that made a log server a shard member. What it
 	// reports under an older view says nothing about that shard.
 	joinVersion uint64
-	// JobFailedAt is when an upload for a checkpoint last failed or timed out on the node.
+	// JobFailedAt is when an upload for a checkpoint last failed or timed out on the node, or 0 after a success.
 	JobFailedAt time.Duration
 }
 

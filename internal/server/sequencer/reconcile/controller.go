@@ -1,4 +1,3 @@
-// Package reconcile changes the view: membership, drains, replacements, groups, resolvers and the cluster version.
 package reconcile
 
 import (

@@ -1,4 +1,3 @@
-// Package segments decides who owns each log, where its segments are placed, and where a segment without a writer ends.
 package segments
 
 import (

@@ -23,8 +23,48 @@ type Wait struct {
 	IsLost bool
 }
 
-// FindWait reports whether a live segment has been waiting for long, and for what.
-func (s *Sweeper) FindWait(live *state.Segment) (key Wait, isWaiting bool) {
+// unrecoverableSets maps each replica set whose open segments cannot be recovered to its down replicas, padded with 0.
+type unrecoverableSets map[state.ReplicaSet][cluster.ReplicaCount]cluster.NodeID
+
+func (s *Sweeper) findUnrecoverableSets() unrecoverableSets {
+	sets := unrecoverableSets{}
+	for set := range s.State.OpenCountsByReplicaSet {
+		var sample state.Segment
+		var down [cluster.ReplicaCount]cluster.NodeID
+		sample.Replicas = set.Replicas
+		if !s.recoverer.IsRecoverable(&sample) && copy(down[:], s.recoverer.ListDownReplicas(&sample)) > 0 {
+			sets[set] = down
+		}
+	}
+	return sets
+}
+
+// VisitWaits calls visit, in no particular order, for each live segment that has been waiting for long.
+// A scan of all live segments delays Raft's heartbeats. Unless a replica set is unrecoverable, only closed and recovering ones can wait.
+func (s *Sweeper) VisitWaits(visit func(agent string, key Wait)) {
+	unrecoverable := s.findUnrecoverableSets()
+	visitSegment := func(live *state.Segment) {
+		if key, isWaiting := s.findWait(live, unrecoverable); isWaiting {
+			visit(live.Agent, key)
+		}
+	}
+	if len(unrecoverable) > 0 {
+		for _, live := range s.State.LiveSegments {
+			visitSegment(live)
+		}
+		return
+	}
+	for _, closed := range s.State.ClosedSegments {
+		visitSegment(closed)
+	}
+	for _, r := range s.recoverer.recoveries {
+		if !r.segment.Closed {
+			visitSegment(r.segment)
+		}
+	}
+}
+
+func (s *Sweeper) findWait(live *state.Segment, unrecoverable unrecoverableSets) (key Wait, isWaiting bool) {
 	key.Shard = live.Shard
 	progress := getProgress(live)
 	switch r := progress.recovery; {
@@ -36,9 +76,9 @@ func (s *Sweeper) FindWait(live *state.Segment) (key Wait, isWaiting bool) {
 	case r != nil:
 		return key, s.Now-r.since >= slowRecoveryAge && copy(key.Awaited[:], s.recoverer.listAwaitedReplicas(r)) > 0
 	case progress.hasDeadline && s.Now >= progress.deadline:
-		return key, !s.recoverer.IsRecoverable(live) && copy(key.Awaited[:], s.recoverer.ListDownReplicas(live)) > 0
+		key.Awaited, isWaiting = unrecoverable[live.GetReplicaSet()]
 	}
-	return key, false
+	return key, isWaiting
 }
 
 // ListDownReplicas omits the replicas that are removed.

@@ -68,15 +68,5 @@ func (m *Machine) changeRetention(isDryRun bool, done func(*cluster.Retention, e
 
 // PollCollection serves protocol.PollCollection.
 func (m *Machine) PollCollection(request *protocol.ProgressRequest, done func(*protocol.Progress, error)) {
-	m.readArchiver(func(a *checkpoints.Archiver, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		progress := a.PollCollection(request.Goal)
-		if progress.WaitsFor == "" {
-			progress.UnpurgedNodes = a.ListHoldingNodes(request.Goal)
-		}
-		done(progress, nil)
-	})
+	m.pollArchiver((*checkpoints.Archiver).PollCollection, request, done)
 }

@@ -127,7 +127,8 @@ func (s *State) closeSegment(store raftstore.Transaction, id protocol.SegmentID,
 		end = closed.GetCutPrefix()
 	}
 	closed.Closed, closed.End, closed.EndHash = true, end.Last, end.Hash
-	s.OpenCounts[closed.Shard]--
+	s.addOpenCount(closed, -1)
+	s.ClosedSegments[id] = closed
 	s.storeClosedSegment(store, closed)
 	return closed
 }

@@ -71,7 +71,7 @@ func (s *State) truncateHistory(store raftstore.Transaction, shortSegments []pro
 		}
 		for _, live := range log.Live {
 			if !live.Closed {
-				s.OpenCounts[live.Shard]--
+				s.addOpenCount(live, -1)
 			}
 			live.Closed, live.End, live.EndHash = true, live.Cut, live.CutHash
 			s.removeLiveSegment(live)

@@ -1,5 +1,3 @@
-// Package state is the sequencers' replicated state, its commands and its rows. The state is a deterministic
-// function of the Raft log: only Apply changes it, and the controllers read it.
 package state
 
 import (
@@ -37,6 +35,10 @@ type State struct {
 	// sequencers, so only the leader's logic may depend on it.
 	LiveSegments []*Segment
 	OpenCounts   map[cluster.ShardID]int
+	// OpenCountsByReplicaSet, which has no count of 0, and ClosedSegments, which has the closed live segments,
+	// let a status avoid a scan of LiveSegments.
+	OpenCountsByReplicaSet map[ReplicaSet]int
+	ClosedSegments         map[protocol.SegmentID]*Segment
 	// NewestSegments holds the highest segment ID of each shard.
 	NewestSegments map[cluster.ShardID]protocol.SegmentID
 
@@ -152,6 +154,15 @@ func (s *Segment) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Writer)
 }
 
+// ReplicaSet is a shard with the boot IDs that its members had when a segment was opened.
+type ReplicaSet struct {
+	Shard    cluster.ShardID
+	Replicas [cluster.ReplicaCount]protocol.Replica
+}
+
+// GetReplicaSet returns the segment's key in State.OpenCountsByReplicaSet.
+func (s *Segment) GetReplicaSet() ReplicaSet { return ReplicaSet{s.Shard, s.Replicas} }
+
 func (s *Segment) isLive() bool { return !s.Closed || s.Cut < s.End }
 
 // ClampTail limits tail to the end of a closed segment.
@@ -174,6 +185,9 @@ func New() *State {
 		OpenCounts:       map[cluster.ShardID]int{},
 		NewestSegments:   map[cluster.ShardID]protocol.SegmentID{},
 		results:          requestResults{byID: map[uint64]requestResult{}, ring: map[uint64]uint64{}},
+
+		OpenCountsByReplicaSet: map[ReplicaSet]int{},
+		ClosedSegments:         map[protocol.SegmentID]*Segment{},
 	}
 }
 
@@ -181,8 +195,18 @@ func (s *State) addLiveSegment(added *Segment) {
 	added.liveIndex = len(s.LiveSegments)
 	s.LiveSegments = append(s.LiveSegments, added)
 	s.Segments[added.ID] = added
-	if !added.Closed {
-		s.OpenCounts[added.Shard]++
+	if added.Closed {
+		s.ClosedSegments[added.ID] = added
+	} else {
+		s.addOpenCount(added, 1)
+	}
+}
+
+func (s *State) addOpenCount(open *Segment, delta int) {
+	s.OpenCounts[open.Shard] += delta
+	set := open.GetReplicaSet()
+	if s.OpenCountsByReplicaSet[set] += delta; s.OpenCountsByReplicaSet[set] == 0 {
+		delete(s.OpenCountsByReplicaSet, set)
 	}
 }
 
@@ -194,4 +218,5 @@ func (s *State) removeLiveSegment(removed *Segment) {
 	s.LiveSegments[lastIndex] = nil
 	s.LiveSegments = s.LiveSegments[:lastIndex]
 	delete(s.Segments, removed.ID)
+	delete(s.ClosedSegments, removed.ID)
 }

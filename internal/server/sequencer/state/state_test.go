@@ -106,6 +106,8 @@ func TestRandomCommandsKeepOrderDenseAndSurviveRestarts(t *testing.T) {
 				require.Equal(t, encodeLogs(s), encodeLogs(reloaded), "seed %d, step %d", seed, step)
 				require.Equal(t, s.Counters, reloaded.Counters)
 				require.Equal(t, s.OpenCounts, reloaded.OpenCounts)
+				require.Equal(t, s.OpenCountsByReplicaSet, reloaded.OpenCountsByReplicaSet)
+				require.Equal(t, slices.Sorted(maps.Keys(s.ClosedSegments)), slices.Sorted(maps.Keys(reloaded.ClosedSegments)))
 				s = reloaded
 			}
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/raftstore"
 )
 
-// formatVersion covers the rows and the commands; see docs/formats/sequencer.md.
+// formatVersion covers the rows and the commands; see the package comment.
 // Version 2 added the running hashes, 3 the term IDs, and 4 the checkpoints and the evicted logs.
 // The rows and commands of earlier versions still decode.
 const minFormatVersion, formatVersion = 1, 4

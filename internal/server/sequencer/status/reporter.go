@@ -1,4 +1,4 @@
-// Package status words the cluster's problems and their remedies. docs/status.md lists every text.
+// Package status words the cluster's problems and their remedies.
 package status
 
 import (
@@ -95,17 +95,30 @@ func (r *Reporter) observeNode(id cluster.NodeID) cluster.Observation {
 }
 
 func (r *LeaderReporter) describeWaitingLogs() (problems []string) {
-	agents := map[segments.Wait][]string{}
-	for _, live := range r.State.LiveSegments {
-		if key, isWaiting := r.Segments.Sweeper.FindWait(live); isWaiting {
-			agents[key] = append(agents[key], live.Agent)
-		}
+	type waitSummary struct {
+		segmentCount int
+		minAgent     string
+		// agents is filled only if isBlocked is set.
+		isBlocked bool
+		agents    []string
 	}
-	for key, names := range agents {
-		subject := fmt.Sprintf("%d segments on shard %d, such as one of agent %s,", len(names), key.Shard, slices.Min(names))
+	groups := map[segments.Wait]*waitSummary{}
+	r.Segments.Sweeper.VisitWaits(func(agent string, key segments.Wait) {
+		group := groups[key]
+		if group == nil {
+			group = &waitSummary{minAgent: agent, isBlocked: key.IsLost || key.Awaited[0] == 0 && r.Segments.Sweeper.IsShardIncomplete(key.Shard)}
+			groups[key] = group
+		}
+		group.segmentCount, group.minAgent = group.segmentCount+1, min(group.minAgent, agent)
+		if group.isBlocked {
+			group.agents = append(group.agents, agent)
+		}
+	})
+	for key, group := range groups {
+		subject := fmt.Sprintf("%d segments on shard %d, such as one of agent %s,", group.segmentCount, key.Shard, group.minAgent)
 		awaited := slices.DeleteFunc(key.Awaited[:], func(id cluster.NodeID) bool { return id == 0 })
-		if key.IsLost || len(awaited) == 0 && r.Segments.Sweeper.IsShardIncomplete(key.Shard) {
-			problems = append(problems, describeBlockedAgents(key.Shard, names))
+		if group.isBlocked {
+			problems = append(problems, describeBlockedAgents(key.Shard, group.agents))
 		} else if len(awaited) == 0 {
 			problems = append(problems, subject+" hold saves that have no position yet: they wait for the shard's log servers and a resolver")
 		} else {

@@ -19,11 +19,11 @@ func (r *LeaderReporter) describeDegradedSegments() (problems []string) {
 		node  cluster.NodeID
 	}
 	counts := map[lostReplica]int{}
-	for _, live := range r.State.LiveSegments {
-		for _, replica := range live.Replicas {
+	for set, segmentCount := range r.State.OpenCountsByReplicaSet {
+		for _, replica := range set.Replicas {
 			server := r.Peers.GetPeer(replica.Node)
-			if !live.Closed && (server.Boot != replica.Boot && server.IsUsable(r.Now) || r.State.IsRemoved(replica.Node)) {
-				counts[lostReplica{live.Shard, replica.Node}]++
+			if server.Boot != replica.Boot && server.IsUsable(r.Now) || r.State.IsRemoved(replica.Node) {
+				counts[lostReplica{set.Shard, replica.Node}] += segmentCount
 			}
 		}
 	}

@@ -1,5 +1,3 @@
-// Package takeover compares a sequencer's history with what the other nodes have seen, before and while it leads.
-// It stops the cluster after lost commits, and commits the restore that an operator has begun on copies.
 package takeover
 
 import (

@@ -11,6 +11,7 @@ import (
 	"unicode/utf16"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -120,7 +121,7 @@ func ReadStoredFiles(ctx context.Context, store *client.Client, position uint64,
 		if err != nil {
 			return nil, err
 		}
-		if contents[file.Path] = ""; file.Mode == client.ModeFile || file.Mode == client.ModeExecutable {
+		if contents[file.Path] = ""; change.IsRegularMode(file.Mode) {
 			contents[file.Path] = string(file.Content)
 		}
 	}

@@ -21,9 +21,7 @@ type Version struct {
 	Content []byte
 }
 
-func (v Version) isRegular() bool {
-	return v.Mode == change.ModeFile || v.Mode == change.ModeExecutable
-}
+func (v Version) isRegular() bool { return change.IsRegularMode(v.Mode) }
 
 // computeObjectID returns the side's id. A binary patch does not apply without it.
 func (v Version) computeObjectID(format gitformat.ObjectFormat) string {

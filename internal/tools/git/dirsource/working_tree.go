@@ -54,7 +54,7 @@ func mayBeGitDirectory(gitPath string) bool {
 
 // findWorkingTree returns the top of the working tree around directory and the path from there, or "" if there is none.
 func findWorkingTree(directory string) (top, prefix string, err error) {
-	if top, err = gitrepo.ResolveDirectory(directory); err != nil {
+	if top, err = localfs.ResolveDirectory(directory); err != nil {
 		return "", "", err
 	}
 	for {

@@ -18,6 +18,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
 	"github.com/civet-labs/cutlog/internal/tools/git/storemerge"
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // The defaults of Options.
@@ -163,7 +164,7 @@ func Import(ctx context.Context, store *client.Client, sequencers *control.Clien
 
 func computeSourceID(source string) (string, error) {
 	hostName, hostErr := os.Hostname()
-	directory, err := gitrepo.ResolveDirectory(source)
+	directory, err := localfs.ResolveDirectory(source)
 	return lineage.ComputeID(hostName, directory), cmp.Or(hostErr, err)
 }
 

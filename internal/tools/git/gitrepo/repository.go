@@ -16,6 +16,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // PipeBufferBytes is the size of a buffer on a pipe to or from git.
@@ -86,17 +88,8 @@ func Open(directory string) (*Repository, error) {
 	if !IsRepository(directory) {
 		return nil, fmt.Errorf("%s is not the top directory of a git repository", directory)
 	}
-	resolved, err := ResolveDirectory(directory)
+	resolved, err := localfs.ResolveDirectory(directory)
 	return &Repository{Directory: resolved}, err
-}
-
-// ResolveDirectory returns an absolute path without symlinks.
-func ResolveDirectory(directory string) (string, error) {
-	absolute, err := filepath.Abs(directory)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(absolute)
 }
 
 // Process is a running git command.

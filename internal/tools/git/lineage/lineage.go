@@ -1,5 +1,3 @@
-// Package lineage reads and writes the records that tie positions to imported and exported commits.
-// docs/formats/lineage.md has their format.
 package lineage
 
 import (

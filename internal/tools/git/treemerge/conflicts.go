@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 )
@@ -22,17 +22,12 @@ const RenameCollision = "rename collision"
 
 const contentConflict = "contents"
 
-// IsRegular reports whether mode is that of a file whose lines git can merge.
-func IsRegular(mode client.Mode) bool {
-	return mode == client.ModeFile || mode == client.ModeExecutable
-}
-
 // resolveUnions removes the conflicts in the lines of files that have the attribute merge=union.
 func (w *Workspace) resolveUnions(ctx context.Context, result Result, stages map[string]stageFiles) (Result, error) {
 	isCandidate := map[string]bool{}
 	for path, versions := range stages {
-		isCandidate[path] = IsRegular(versions[Ours].Mode) && IsRegular(versions[Theirs].Mode) &&
-			(IsRegular(versions[baseStage].Mode) || versions[Ours].Mode == versions[Theirs].Mode)
+		isCandidate[path] = change.IsRegularMode(versions[Ours].Mode) && change.IsRegularMode(versions[Theirs].Mode) &&
+			(change.IsRegularMode(versions[baseStage].Mode) || versions[Ours].Mode == versions[Theirs].Mode)
 	}
 	var paths []string
 	for _, conflict := range result.Conflicts {
@@ -145,7 +140,7 @@ func (w *Workspace) resolveConflicts(ctx context.Context, merge Merge, result Re
 		file, versions := winnerFiles[path], stages[path]
 		if !isStructural[path] && versions[Ours].Mode != 0 && versions[Theirs].Mode != 0 {
 			file = versions[merge.Winner]
-			if !isWhole[path] && IsRegular(versions[Ours].Mode) && IsRegular(versions[Theirs].Mode) {
+			if !isWhole[path] && change.IsRegularMode(versions[Ours].Mode) && change.IsRegularMode(versions[Theirs].Mode) {
 				blobID, err := w.mergeBlobs(ctx, versions, merge.Winner)
 				if err != nil {
 					return "", err
@@ -171,7 +166,7 @@ func (w *Workspace) mergeBlobs(ctx context.Context, versions stageFiles, winner 
 	defer reader.Close()
 	var contents [len(versions)][]byte
 	for stage, file := range versions {
-		if IsRegular(file.Mode) {
+		if change.IsRegularMode(file.Mode) {
 			if err := reader.ReadObjects([]string{file.ObjectID}, func(_ int, content []byte) { contents[stage] = content }); err != nil {
 				return "", err
 			}

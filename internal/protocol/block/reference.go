@@ -1,0 +1,7 @@
+package block
+
+// Reference names one change of a decoded block.
+type Reference struct {
+	Source   *Block
+	Position uint64
+}

@@ -1,0 +1,44 @@
+package merges
+
+import (
+	"testing"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+)
+
+func TestImportTakesARevertOfASquashDespiteAnExportOfAnotherPrefix(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"first/a": "base\n", "second/b": "base\n"})
+	f.SaveFiles("agent", tree{"first/a": "agent\n"})
+	f.RunCommand(0, "export . --branch night")
+	f.SaveFiles("agent", tree{"second/b": "agent\n"})
+	f.RunCommand(0, "export . --branch second --prefix second")
+	f.SquashWithoutTrailers("night")
+	f.RunGit("revert", "--no-edit", "HEAD")
+	f.RequireTreeAfterImport("", tree{"first/a": "base\n", "second/b": "agent\n"})
+}
+
+// In each case, an earlier export also matches a commit of upstream, and agents have reverted that export.
+func TestRevertOfASquashConflictsIfAnEarlierExportIsTheMergeBase(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	for name, test := range map[string]struct {
+		exported, upstream []string
+		side, expected     string
+	}{
+		"in order":           {[]string{"a\n" + text, text + "b\n"}, []string{"a\n" + text, "a\n" + text + "b\n", "a\n" + text}, "source", text},
+		"in reverse order":   {[]string{"a\n" + text, text + "b\n"}, []string{text + "b\n", text, "a\n" + text}, "store", text + "b\n"},
+		"of a repeated edit": {[]string{"a\n" + text, text, "a\n" + text}, []string{"a\n" + text, text}, "source", text},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := campaigntest.StartGitFixture(t, tree{"file": text})
+			for _, content := range test.exported {
+				f.SaveFiles("agent", tree{"file": content})
+				f.RunCommand(0, "export . --branch night")
+			}
+			for _, content := range test.upstream {
+				f.CommitEdits(tree{"file": content})
+			}
+			f.RequireConflicts("file")
+			f.RequireTreeAfterImport("--on-conflict "+test.side, tree{"file": test.expected})
+		})
+	}
+}

@@ -1,0 +1,2 @@
+// Package repairs tests that spares replace failed nodes, under load.
+package repairs
