@@ -31,7 +31,16 @@ func recordRepository(r *recorder) {
 func TestExportAndImportContinueThoseOfARelease(t *testing.T) {
 	testcluster.MarkAsSmokeTest(t)
 	t.Parallel()
-	c := testcluster.StartFromArchive(t, formatArchivePath("ce48c43"))
+	for commit, recorded := range releases {
+		if recorded.hasRepository {
+			t.Run(commit, func(t *testing.T) { checkReleasedRepository(t, commit) })
+		}
+	}
+}
+
+func checkReleasedRepository(t *testing.T, commit string) {
+	t.Parallel()
+	c := testcluster.StartFromArchive(t, formatArchivePath(commit))
 	repository := filepath.Join(c.Directory, repositoryName)
 	w := newWorkspace(t, testcluster.GetBinary(t))
 	w.environment = append(w.environment, c.GetEnvironment()...)

@@ -38,6 +38,10 @@ var releases = map[string]release{
 		submoduleContent: strings.Repeat("ab", 20), tagName: "stable", devArguments: []string{"--indexers", "4", "--resolvers", "3"},
 		hasRepository: true,
 	},
+	"112acfd3": {
+		submoduleContent: strings.Repeat("ab", 20), tagName: "stable", hasRepository: true,
+		devArguments: []string{"--indexers", "4", "--resolvers", "3", "--archive", "none"},
+	},
 }
 
 func formatArchivePath(commit string) string { return "testdata/" + commit + ".zip" }
