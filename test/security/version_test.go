@@ -46,7 +46,7 @@ func TestOlderPeersAreRefusedWithTheRemedy(t *testing.T) {
 			require.ErrorContains(t, sendRequest(node, transport.StreamPath, header), "restart the node")
 		}
 	}
-	require.Regexp(t, `(?s)\(version 5\)\n.*\ncluster version: 5\n`, c.Run("status"))
+	require.Regexp(t, `(?s)\(version 6\)\n.*\ncluster version: 6\n`, c.Run("status"))
 }
 
 func TestClientRefusesAnOlderClusterWithTheRemedy(t *testing.T) {
