@@ -9,7 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
-// sendProgress is the progress handler of a call that loads content. It is safe for concurrent use.
+// sendProgress is the progress handler of a call. It is safe for concurrent use.
 func (c *inboundCall) sendProgress() {
 	c.session.mutex.Lock()
 	defer c.session.mutex.Unlock()
@@ -17,6 +17,14 @@ func (c *inboundCall) sendProgress() {
 		c.progressTime = now
 		c.session.queue.push(&protocol.CallProgress{Number: c.number}, 0)
 	}
+}
+
+// withCallerProgress returns ctx with a progress handler that informs the caller, if handlerContext is that of a call that asks for it.
+func withCallerProgress(ctx, handlerContext context.Context) context.Context {
+	if call, found := handlerContext.Value(inboundCallKey{}).(*inboundCall); found && call.needsProgress {
+		return WithProgressHandler(ctx, call.sendProgress)
+	}
+	return ctx
 }
 
 // isAdvancing reports whether the handler of the running attempt has recently reported progress.
@@ -46,7 +54,7 @@ func ReportComputation(ctx context.Context, byteCount uint64) (stop func()) {
 	if byteCount <= maxUnspilledSize {
 		return func() {}
 	}
-	return pollProgress(ctx, func() bool { return true })
+	return pollProgress(withCallerProgress(ctx, ctx), func() bool { return true })
 }
 
 // QueueProgress passes the progress of those that hold a resource to those that wait for it. It is safe for concurrent use.

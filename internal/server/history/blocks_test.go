@@ -2,6 +2,8 @@ package history
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
@@ -112,5 +116,61 @@ func TestChangesAndStatesDoNotWaitForScansOfTheHistory(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, *published)
 		}
+	})
+}
+
+// slowResolvers take a minute for each response, and report its transfer.
+type slowResolvers struct {
+	Resolvers
+	requestCount atomic.Int32
+}
+
+func (r *slowResolvers) ReadBlocks(ctx context.Context, request *protocol.ReadBlocks) (*protocol.Blocks, error) {
+	r.requestCount.Add(1)
+	for range 60 {
+		if !retry.Sleep(ctx, time.Second) {
+			return nil, ctx.Err()
+		}
+		transport.ReportProgress(ctx)
+	}
+	return r.Resolvers.ReadBlocks(ctx, request)
+}
+
+func TestConcurrentReadersShareOneFetchAndItsProgress(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		f := newFixture(t, 0, 5)
+		resolvers := &slowResolvers{Resolvers: f.source}
+		f.history = New(resolvers, f.source)
+		var readers sync.WaitGroup
+		for range 4 * maxFetchCount {
+			readers.Go(func() {
+				var progressCount atomic.Int32
+				ctx := transport.WithProgressHandler(t.Context(), func() { progressCount.Add(1) })
+				reader := blockReader{history: f.history, remaining: protocol.ReadBlocks{From: 1, To: 1}}
+				fetched, err := reader.fetchBlocks(ctx)
+				assert.NoError(t, err)
+				assert.NotEmpty(t, fetched)
+				assert.Greater(t, progressCount.Load(), int32(30))
+			})
+		}
+		readers.Wait()
+		require.EqualValues(t, 1, resolvers.requestCount.Load())
+	})
+}
+
+func TestReaderFetchesAfterTheSharedFetchIsCancelled(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		f := newFixture(t, 0, 5)
+		f.history = New(&slowResolvers{Resolvers: f.source}, f.source)
+		go func() {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := f.history.GetChange(ctx, 1)
+			assert.Error(t, err)
+		}()
+		synctest.Wait()
+		published, err := f.history.GetChange(t.Context(), 1)
+		require.NoError(t, err)
+		require.Equal(t, f.source.History[0], *published)
 	})
 }

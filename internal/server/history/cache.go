@@ -2,12 +2,14 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/RaduBerinde/btreemap"
 
 	"github.com/civet-labs/cutlog/internal/protocol/block"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 const (
@@ -29,6 +31,12 @@ type cachedBlock struct {
 func newCachedBlock(encoded block.Encoded) *cachedBlock {
 	decode := sync.OnceValues(func() (*block.Block, error) { return block.DecodeWithHashes(encoded.Data) })
 	return &cachedBlock{encoded.Bounds, decode, memoryFactor * len(encoded.Data), time.Now().Add(cacheLifetime)}
+}
+
+// decodeWithProgress keeps the caller's request alive while a large block is decoded.
+func (b *cachedBlock) decodeWithProgress(ctx context.Context) (*block.Block, error) {
+	defer transport.ReportComputation(ctx, uint64(b.memoryBytes/memoryFactor))()
+	return b.decode()
 }
 
 // blockCache holds the blocks that were fetched last. Those of different resolvers may overlap.
