@@ -36,7 +36,7 @@ func (a *Archiver) PollBackup(requestedGoal uint64) *protocol.Progress {
 		a.scrubber.backupNumber = max(a.scrubber.backupNumber, backup.Number)
 		progress.WaitsFor = a.scrubber.describeWait("the check that the archive has every object")
 	default:
-		progress.Position = backup.Head.Position
+		progress.Goal, progress.Position = backup.Number, backup.Head.Position
 	}
 	return progress
 }
