@@ -48,6 +48,8 @@ type Archiver struct {
 	// marked has every change from before coveredAt.
 	coveredAt time.Duration
 	retry     retryState
+	// unconfirmed is zero if two resolvers named the last head.
+	unconfirmed unconfirmedHead
 
 	sweeper     sweeper
 	scrubber    scrubber

@@ -28,6 +28,8 @@ type checkpointAttempt struct {
 
 	heads         map[cluster.NodeID]change.Head
 	nextHeadQuery time.Duration
+	// confirmationDeadline ends the wait for a second head.
+	confirmationDeadline time.Duration
 	// headFailure is only a remark, because other resolvers may suffice.
 	headFailure  string
 	isHeadAgreed bool

@@ -69,41 +69,6 @@ func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluste
 	})
 }
 
-func (a *Archiver) queryHeads() {
-	if current := a.attempt; a.Now >= current.nextHeadQuery {
-		current.nextHeadQuery = a.Now + jobRepeatInterval
-		for _, resolver := range a.State.View.ListResolvers() {
-			a.sendJob(resolver, protocol.JobID{Attempt: current.planned.Number, Kind: protocol.HeadJob}, nil)
-		}
-	}
-}
-
-// handleHead starts the uploads once two resolvers, or the only one, have named the same head.
-func (a *Archiver) handleHead(from cluster.NodeID, result *protocol.ArchiveResult) {
-	current, resolvers := a.attempt, a.State.View.ListResolvers()
-	if !current.isHeadAgreed && result.Failure != "" {
-		current.headFailure = fmt.Sprintf(" (%s: %.500s)", a.GetNodeName(from), result.Failure)
-	}
-	if current.isHeadAgreed || !result.IsDone || result.Head.Position != current.planned.Head.Position || !slices.Contains(resolvers, from) {
-		return
-	}
-	current.heads[from] = result.Head
-	equalCount := 0
-	for _, resolver := range resolvers {
-		if head, found := current.heads[resolver]; found && head == result.Head {
-			equalCount++
-		} else if found {
-			a.recordFailure(&a.retry, fmt.Sprintf("the resolvers %s and %s have different hashes at position %d",
-				a.GetNodeName(min(from, resolver)), a.GetNodeName(max(from, resolver)), head.Position))
-		}
-	}
-	if equalCount >= min(2, len(resolvers)) {
-		current.planned.Head, current.isHeadAgreed = result.Head, true
-		a.addJob(protocol.HistoryJob, cluster.SlotSet{})
-		a.addJob(protocol.SlotJob, cluster.AllSlots)
-	}
-}
-
 func (a *Archiver) addJob(kind protocol.JobKind, slots cluster.SlotSet) {
 	id := protocol.JobID{Attempt: a.attempt.planned.Number, Kind: kind, Slots: slots}
 	a.attempt.jobs = append(a.attempt.jobs, &job{JobID: id, timeout: a.Limits.JobTimeout})

@@ -42,6 +42,9 @@ func (r *LeaderReporter) describeArchiveProblems() (problems []string) {
 	} else if a.GetLag() > max(checkpoints.MaxArchiveLag, 3*r.Limits.CheckpointInterval) {
 		problems = append(problems, fmt.Sprintf("a checkpoint is overdue, %s: it waits for %s", effect, a.DescribeCheckpointWait()))
 	}
+	if unconfirmed := a.DescribeUnconfirmedHead(); unconfirmed != "" {
+		problems = append(problems, unconfirmed)
+	}
 	if pending := a.DescribeRestoreCopy(); pending != "" {
 		problems = append(problems, "the restore is incomplete, so nothing is trimmed: it waits for "+pending)
 	}
