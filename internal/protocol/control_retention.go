@@ -17,9 +17,19 @@ var (
 	SetMaxAge      = defineCall[MaxAgeRequest, cluster.Retention](226, "SetMaxAge", getControlProfile)
 )
 
+// RequestIdentity has the ID and the Sequence of a ControlRequest. A dry run needs none.
+type RequestIdentity struct{ ID, Sequence uint64 }
+
+// Code implements codec.Value.
+func (r *RequestIdentity) Code(c *codec.Coder) {
+	codec.Uint(c, &r.ID)
+	codec.Uint(c, &r.Sequence)
+}
+
 // CollectionRequest expires the positions below Before, except the tagged trees.
 type CollectionRequest struct {
-	Before uint64
+	Identity RequestIdentity
+	Before   uint64
 	// PurgesRestorePoints also replaces the restore points that have expired content.
 	PurgesRestorePoints bool
 	IsDryRun            bool
@@ -27,6 +37,7 @@ type CollectionRequest struct {
 
 // Code implements codec.Value.
 func (r *CollectionRequest) Code(c *codec.Coder) {
+	r.Identity.Code(c)
 	codec.Uint(c, &r.Before)
 	c.Bool(&r.PurgesRestorePoints)
 	c.Bool(&r.IsDryRun)
@@ -35,19 +46,25 @@ func (r *CollectionRequest) Code(c *codec.Coder) {
 // RedactionRequest has a redaction without a generation. The caller has found that the tree at its Head lacks the versions.
 type RedactionRequest struct {
 	cluster.Redaction
+	Identity RequestIdentity
 	IsDryRun bool
 }
 
 // Code implements codec.Value.
 func (r *RedactionRequest) Code(c *codec.Coder) {
 	r.Redaction.Code(c)
+	r.Identity.Code(c)
 	c.Bool(&r.IsDryRun)
 }
 
 // MaxAgeRequest sets cluster.Retention.MaxAgeSeconds.
 type MaxAgeRequest struct {
-	Seconds uint64
+	Identity RequestIdentity
+	Seconds  uint64
 }
 
 // Code implements codec.Value.
-func (r *MaxAgeRequest) Code(c *codec.Coder) { codec.Uint(c, &r.Seconds) }
+func (r *MaxAgeRequest) Code(c *codec.Coder) {
+	r.Identity.Code(c)
+	codec.Uint(c, &r.Seconds)
+}

@@ -27,14 +27,24 @@ func WithRequestIdentity(ctx context.Context, id, sequence uint64) context.Conte
 func submitRequest[Response any](
 	ctx context.Context, c *Client, call protocol.Call[protocol.ControlRequest, Response], request protocol.ControlRequest,
 ) (*Response, error) {
+	return submitWithIdentity(ctx, c, call, func(identity protocol.RequestIdentity) *protocol.ControlRequest {
+		attempt := request
+		attempt.ID, attempt.Sequence = identity.ID, identity.Sequence
+		return &attempt
+	})
+}
+
+// submitWithIdentity is submitRequest for any type of request. newRequest returns a new value for each sequence.
+func submitWithIdentity[Request, Response any](
+	ctx context.Context, c *Client, call protocol.Call[Request, Response], newRequest func(protocol.RequestIdentity) *Request,
+) (*Response, error) {
 	identity, isGiven := ctx.Value(requestIdentityKey{}).(requestIdentity)
 	if !isGiven {
 		identity = requestIdentity{rand.Uint64(), refusedSequence}
 	}
 	for {
-		attempt, attemptCount := request, 0
-		attempt.ID, attempt.Sequence = identity.id|1, identity.sequence
-		response, err := callLeaderCountingAttempts(ctx, c, call, &attempt, &attemptCount)
+		attempt, attemptCount := newRequest(protocol.RequestIdentity{ID: identity.id | 1, Sequence: identity.sequence}), 0
+		response, err := callLeaderCountingAttempts(ctx, c, call, attempt, &attemptCount)
 		if isGiven || !errors.Is(err, apierror.SequenceGap) {
 			return response, err
 		}

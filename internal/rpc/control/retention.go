@@ -14,17 +14,29 @@ func (c *Client) GetRetention(ctx context.Context) (cluster.Retention, error) {
 
 // StartCollection returns the retention that request commits, or would commit. If nothing more expires, its generation is the current one.
 func (c *Client) StartCollection(ctx context.Context, request protocol.CollectionRequest) (cluster.Retention, error) {
-	return dereferenceRetention(callLeader(ctx, c, protocol.StartCollection, &request))
+	return dereferenceRetention(submitWithIdentity(ctx, c, protocol.StartCollection,
+		func(identity protocol.RequestIdentity) *protocol.CollectionRequest {
+			attempt := request
+			attempt.Identity = identity
+			return &attempt
+		}))
 }
 
 // StartRedaction is StartCollection for a redaction.
 func (c *Client) StartRedaction(ctx context.Context, request protocol.RedactionRequest) (cluster.Retention, error) {
-	return dereferenceRetention(callLeader(ctx, c, protocol.StartRedaction, &request))
+	return dereferenceRetention(submitWithIdentity(ctx, c, protocol.StartRedaction,
+		func(identity protocol.RequestIdentity) *protocol.RedactionRequest {
+			attempt := request
+			attempt.Identity = identity
+			return &attempt
+		}))
 }
 
 // SetMaxAge makes the leader collect the positions that are older than seconds. With 0 it collects none.
 func (c *Client) SetMaxAge(ctx context.Context, seconds uint64) (cluster.Retention, error) {
-	return dereferenceRetention(callLeader(ctx, c, protocol.SetMaxAge, &protocol.MaxAgeRequest{Seconds: seconds}))
+	return dereferenceRetention(submitWithIdentity(ctx, c, protocol.SetMaxAge, func(identity protocol.RequestIdentity) *protocol.MaxAgeRequest {
+		return &protocol.MaxAgeRequest{Identity: identity, Seconds: seconds}
+	}))
 }
 
 // WaitForCollection returns when neither the archive nor a running node holds what generation has removed.

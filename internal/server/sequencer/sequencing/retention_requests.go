@@ -12,7 +12,7 @@ const maxAgeLimitSeconds = 100 * 365 * 24 * 60 * 60
 
 // StartCollection serves protocol.StartCollection. It commits a new generation only if that expires more.
 func (m *Machine) StartCollection(request *protocol.CollectionRequest, done func(*cluster.Retention, error)) {
-	m.changeRetention(request.IsDryRun, done, func() (none cluster.Retention, _ error) {
+	m.changeRetention(request.Identity, request.IsDryRun, done, func() (none cluster.Retention, _ error) {
 		if head := m.env.State.LastPosition; request.Before > head {
 			return none, m.env.State.NewUnpublishedError(request.Before).WithPosition(head)
 		}
@@ -27,12 +27,14 @@ func (m *Machine) StartCollection(request *protocol.CollectionRequest, done func
 
 // StartRedaction serves protocol.StartRedaction.
 func (m *Machine) StartRedaction(request *protocol.RedactionRequest, done func(*cluster.Retention, error)) {
-	m.changeRetention(request.IsDryRun, done, func() (cluster.Retention, error) { return m.env.State.PlanRedaction(request.Redaction) })
+	m.changeRetention(request.Identity, request.IsDryRun, done, func() (cluster.Retention, error) {
+		return m.env.State.PlanRedaction(request.Redaction)
+	})
 }
 
 // SetMaxAge serves protocol.SetMaxAge.
 func (m *Machine) SetMaxAge(request *protocol.MaxAgeRequest, done func(*cluster.Retention, error)) {
-	m.changeRetention(false, done, func() (cluster.Retention, error) {
+	m.changeRetention(request.Identity, false, done, func() (cluster.Retention, error) {
 		planned := m.env.State.View.Retention
 		if planned.MaxAgeSeconds = request.Seconds; request.Seconds > maxAgeLimitSeconds {
 			return planned, apierror.New(apierror.InvalidArgument, "the retention is %d seconds, expected at most 100 years", request.Seconds)
@@ -41,28 +43,25 @@ func (m *Machine) SetMaxAge(request *protocol.MaxAgeRequest, done func(*cluster.
 	})
 }
 
-// changeRetention commits the result of plan, unless that is the current retention.
-func (m *Machine) changeRetention(isDryRun bool, done func(*cluster.Retention, error), plan func() (cluster.Retention, error)) {
+// changeRetention commits the result of plan even if that is the current retention, so that a late attempt finds its result.
+func (m *Machine) changeRetention(
+	identity protocol.RequestIdentity, isDryRun bool, done func(*cluster.Retention, error), plan func() (cluster.Retention, error),
+) {
 	m.readArchiver(func(_ *checkpoints.Archiver, err error) {
-		var planned cluster.Retention
-		if err == nil {
-			planned, err = plan()
-		}
-		if err != nil {
+		switch {
+		case err != nil:
 			done(nil, err)
-			return
+		case isDryRun:
+			planned, err := plan()
+			done(&planned, err)
+		default:
+			request := &protocol.ControlRequest{ID: identity.ID, Sequence: identity.Sequence}
+			finish := func(err error) { done(&m.env.State.View.Retention, err) }
+			m.submitViewChange(request, finish, func(_ *leader, view *cluster.View) (err error) {
+				view.Retention, err = plan()
+				return err
+			})
 		}
-		current := &m.env.State.View.Retention
-		if isDryRun || planned.Generation == current.Generation && planned.PurgeGeneration == current.PurgeGeneration &&
-			planned.MaxAgeSeconds == current.MaxAgeSeconds {
-			done(&planned, nil)
-			return
-		}
-		finish := func(err error) { done(&m.env.State.View.Retention, err) }
-		m.submitViewChange(&protocol.ControlRequest{}, finish, func(_ *leader, view *cluster.View) error {
-			view.Retention = planned
-			return nil
-		})
 	})
 }
 

@@ -105,3 +105,14 @@ func TestRedactionIsCommittedOnceAndDroppedWithItsVersions(t *testing.T) {
 	require.Len(t, h.startCollection(6).Redactions, 1)
 	require.Empty(t, h.startCollection(7).Redactions)
 }
+
+func TestLateAttemptDoesNotChangeTheRetention(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	unset := protocol.MaxAgeRequest{Identity: protocol.RequestIdentity{ID: 1}}
+	set := protocol.MaxAgeRequest{Identity: protocol.RequestIdentity{ID: 2}, Seconds: 60}
+	for _, request := range []protocol.MaxAgeRequest{unset, set, unset} {
+		_, err := callLeader(h, (*Machine).SetMaxAge, request)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 60, h.getRetention().MaxAgeSeconds)
+}
