@@ -2,10 +2,12 @@ package resolverquery
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
@@ -52,4 +54,24 @@ func TestFollowPrefersTheHistoryResolverUnlessItLags(t *testing.T) {
 		}
 		require.Equal(t, lag == 0, historyPageCount > pageCount/2, "%d of %d pages with a lag of %d", historyPageCount, pageCount, lag)
 	}
+}
+
+func TestReadAgentsAcceptsOneLogForEachOperationOfAChange(t *testing.T) {
+	node := calltest.StartNode(t)
+	transport.HandleCall(node.Calls, protocol.ReadAgentsCall, auth.Node,
+		func(_ context.Context, request *protocol.ReadAgents) (*protocol.Agents, error) {
+			agents := &protocol.Agents{}
+			for _, log := range request.Logs {
+				agents.Names = append(agents.Names, fmt.Sprint(log))
+			}
+			return agents, nil
+		})
+	var logs []protocol.LogID
+	var expected []string
+	for index := range protocol.LogID(change.MaxOperations) {
+		logs, expected = append(logs, 1<<30+index), append(expected, fmt.Sprint(1<<30+index))
+	}
+	names, err := NewClient(calltest.NewDialer(t, cluster.Resolver, node), nil).ReadAgents(t.Context(), 1, logs)
+	require.NoError(t, err)
+	require.Equal(t, expected, names)
 }
