@@ -200,6 +200,18 @@ func TestRedactionAppliesToTheCacheAtOnce(t *testing.T) {
 	}
 }
 
+func TestFollowWithoutAStartBeginsAtTheOldestPosition(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t)
+	for _, text := range []string{"1", "2", "3"} {
+		c.Invoke(testcluster.Invocation{Arguments: []string{"put", "file", "--force"}, Stdin: text})
+	}
+	local := newProxyClient(t, c.StartProxy(""))
+	local.requireResponse("GET", "/v1/files/file", "", http.StatusOK, "3")
+	c.Run("gc", "--before", "3", "--force")
+	local.requireResponse("GET", "/v1/history?follow=true&to=3", "", http.StatusOK, `"end":true`)
+}
+
 func TestProxyFollowsARestoreAndRefusesTheEarlierHistory(t *testing.T) {
 	t.Parallel()
 	c := testcluster.StartWithoutArchive(t)
