@@ -56,7 +56,10 @@ func (m *model) listContentVersions(q query, first, last uint64) (versions []ent
 	paths := []string{string(q.Path)}
 	switch q.Kind {
 	case "put":
-		return []entry{{pathField: newPathField(paths[0]), Version: first}}
+		for _, put := range m.respondToQuery(q, first).Entries {
+			versions = append(versions, entry{pathField: newPathField(paths[0]), Version: first, Size: put.Size})
+		}
+		return versions
 	case "archive", "search":
 		paths = m.listPaths(q.Prefix)
 	case "file":
@@ -129,6 +132,7 @@ func (r *removalRecord) checkRefusal(m *model, read readRecord) error {
 }
 
 // checkRemoved refuses a successful read of what a completed command has removed. A mount has a cache of its own.
+// An empty version has no content to redact.
 func (r *removalRecord) checkRemoved(m *model, read readRecord) error {
 	q := read.query
 	if q.At == nil || read.driver == "mount" || len(r.commands) == 0 {
@@ -138,7 +142,9 @@ func (r *removalRecord) checkRemoved(m *model, read readRecord) error {
 	readsTree := *q.At != 0 && !r.taggedPositions[*q.At] && slices.Contains([]string{"file", "tree", "archive", "search"}, q.Kind)
 	for _, command := range r.commands {
 		if command.isCompleteAt(read.before.time) && (readsTree && *q.At < command.before ||
-			slices.ContainsFunc(versions, func(file entry) bool { return command.coversVersion(file.getPath(), file.Version) })) {
+			slices.ContainsFunc(versions, func(file entry) bool {
+				return file.Size > 0 && command.coversVersion(file.getPath(), file.Version)
+			})) {
 			return fmt.Errorf("%s at %s succeeded after the removal %+v", q, read.before.time.Format("15:04:05.000"), *command)
 		}
 	}

@@ -95,6 +95,14 @@ func TestVerifierRejectsWrongRemovalsAndSuspensions(t *testing.T) {
 			r.addRemoval(collection, 5, second)
 			r.addRead("tree", 2, 2, "")
 		}},
+		"empty put after its redaction": {0, 1, served, func(r *sampleRecord, size int) {
+			proposed := r.newProposal("agent")
+			proposed.addOperation(operation{Kind: "put", BaseVersion: 4}, "d/file", make([]byte, size))
+			line := r.model.publishChange(proposed)
+			r.saves = append(r.saves, saveRecord{endTime: proposed.creationTime, proposed: proposed, epoch: 1, sequence: 5, receipt: line.receipt})
+			r.addRemoval(removal{path: "d/file", from: 4, to: 5}, 5, 6)
+			r.addRead("put", 5, 5, "")
+		}},
 		"expiry of a retained sequence": {2, 3, "durable already", func(r *sampleRecord, sequence int) {
 			r.addRemoval(collection, 5, 6)
 			r.addRefusedSave(uint64(sequence), "sequence_expired")
