@@ -60,6 +60,16 @@ func TestDirectoryImportLeavesOutWhatACheckoutExcludes(t *testing.T) {
 	require.Equal(t, "secret", f.Run("cat", ".env"))
 }
 
+func TestDirectoryImportReadsASubmoduleOlderThanTheOldestPosition(t *testing.T) {
+	f := campaigntest.StartFixture(t)
+	f.SaveFiles("setup", tree{"zlib": submodule})
+	f.SaveFiles("setup", tree{"later": "1"})
+	expected, checkout := f.ReadStore(), f.CreateCheckout()
+	f.Run("gc", "--before", "2", "--force")
+	f.Run("import", checkout, "--replace")
+	require.Equal(t, expected, f.ReadStore())
+}
+
 func TestDirectoryImportKeepsWhatACheckoutTracks(t *testing.T) {
 	f, parent := campaigntest.StartFixture(t), t.TempDir()
 	tracked := tree{".gitignore": "*.log\nout\n", "expected.log": "1", "out/kept": "1", "zlib": submodule, "zlib.txt": "1"}

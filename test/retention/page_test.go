@@ -12,6 +12,7 @@ type pageFile struct {
 	LacksBase bool `json:"lacks_base"`
 	Saved     struct {
 		Patch []byte `json:"patch_base64"`
+		Note  string
 		Error struct{ Code string }
 	}
 }

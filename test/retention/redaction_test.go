@@ -208,10 +208,25 @@ nothing was removed; add --force to remove the content permanently
 	require.Equal(t, "retention: none\noldest position: 7\n", f.Run("retention", "show"))
 }
 
+func TestEmptyVersionStaysReadableAfterRedaction(t *testing.T) {
+	f := startFixture(t)
+	for index, text := range []string{"secret", "", "secret again", "clean"} {
+		f.putFile("key", []byte(text), uint64(index))
+	}
+	f.Run("redact", "key", "--from", "1", "--to", "3", "--force")
+	f.sendRequest(http.StatusGone, "GET", "/v1/history/1/files/key", "")
+	require.Empty(t, f.sendRequest(http.StatusOK, "GET", "/v1/history/2/files/key", ""))
+	f.sendRequest(http.StatusGone, "GET", "/v1/history/3/files/key", "")
+}
+
 func TestEveryInterfaceAfterRedaction(t *testing.T) {
 	f := startFixture(t)
 	saved := f.saveLeak()
-	cached := f.Dial()
+	cached := f.dialWithOwnCache()
+	for _, position := range []uint64{saved.first, saved.last} {
+		_, err := cached.NewSnapshot(position).ReadFile(f.ctx, "config")
+		require.NoError(t, err)
+	}
 	changeTarget := fmt.Sprintf("/v1/history/%d/files/config", saved.last)
 	for _, target := range []string{"/v1/files/config?at=leaked", changeTarget} {
 		f.sendRequest(http.StatusOK, "GET", target, "")
@@ -241,7 +256,7 @@ func TestEveryInterfaceAfterRedaction(t *testing.T) {
 	require.Empty(t, redactedSide.Patch)
 	require.Contains(t, f.callTool("read_file", `{"path":"config","at":"leaked"}`), "content_redacted")
 
-	// The process's cache still has these versions.
+	// The client's cache still has these versions.
 	_, err := cached.NewSnapshot(saved.last).ReadFile(f.ctx, "config")
 	require.ErrorIs(t, err, client.ErrContentRedacted)
 	_, err = cached.ReadChangeFile(f.ctx, saved.first, "config")

@@ -62,6 +62,15 @@ func TestVersion1CheckoutOpensAndAdoptsOnlyItsOwnHistory(t *testing.T) {
 	f.RunIn(extractVersion1Checkout(t), 0, "sync")
 }
 
+func TestVersion1CheckoutVerifiesBasesOlderThanTheOldestPosition(t *testing.T) {
+	f := startFixture(t)
+	f.replayVersion1History("saved\n")
+	f.SaveFiles("setup", tree{"later": "1"})
+	f.Run("tag", "synced", "4")
+	f.Run("gc", "--before", "6", "--force")
+	require.Equal(t, "saved\n", f.RunIn(extractVersion1Checkout(t), 0, "cat", "saved").Stdout)
+}
+
 func (f *fixture) replayVersion2History() {
 	directory := f.CreateCheckout()
 	for _, files := range []tree{

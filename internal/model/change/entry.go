@@ -74,6 +74,9 @@ type Difference struct {
 	Path string
 	Old  *Entry
 	New  *Entry
+	// IsOldExpired means that a collection has removed the old content. Old is then nil if the change lost.
+	// Only the differences of one change have it, and it is not encoded.
+	IsOldExpired bool
 }
 
 // Code implements codec.Value.

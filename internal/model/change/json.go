@@ -109,7 +109,7 @@ func (d *Difference) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	path, err := form.DecodePath()
-	*d = Difference{path, form.Old, form.New}
+	*d = Difference{Path: path, Old: form.Old, New: form.New}
 	return err
 }
 

@@ -172,7 +172,7 @@ func (r *syncRun) inferRecords(ctx context.Context, updates []update) error {
 }
 
 func (r *syncRun) preservePartialFile(ctx context.Context, target *client.Entry, found []byte) error {
-	stored, err := r.store.NewSnapshot(target.Version).ReadFile(ctx, target.Path)
+	stored, err := r.store.ReadVersion(ctx, target.Path, target.Version)
 	if apierror.IsUnreadable(err) {
 		return nil
 	} else if err != nil || found == nil || !isPartialWrite(found, stored.Content) {

@@ -38,12 +38,14 @@ type changeDetail struct {
 type fileDetail struct {
 	change.JSONPath
 	Base *change.Entry `json:"base"`
-	// LacksBase is set if the operation names a base that no retained version has. The patches then start from an absent file.
+	// LacksBase is set if the operation names a base that no retained version has.
 	LacksBase bool             `json:"lacks_base"`
 	Conflict  *change.Conflict `json:"conflict"`
 	Saved     *side            `json:"saved"`
 	// Winner is what the tree held instead of Base, if the change lost for that reason.
 	Winner *side `json:"winner"`
+	// isBaseExpired means that a collection has removed the base, so that the sides have no patch.
+	isBaseExpired bool
 }
 
 // side is one version of a file, compared with the base. A nil Entry is an absent file.
@@ -92,11 +94,13 @@ func (p *page) describeChange(ctx context.Context, query url.Values) (detail cha
 		return detail, err
 	}
 	for index, write := range writes {
-		detail.Files[index].LacksBase = detail.Files[index].Base == nil && (write.BaseVersion != 0 || write.BaseSequence != 0)
+		detail.Files[index].LacksBase = detail.Files[index].Base == nil && namesBase(write)
 	}
 	p.addPatches(ctx, detail.Files)
 	return detail, nil
 }
+
+func namesBase(write change.Operation) bool { return write.BaseVersion != 0 || write.BaseSequence != 0 }
 
 // describeFiles returns the entries of writes, which are operations of published.
 func (p *page) describeFiles(ctx context.Context, published *change.Published, writes []change.Operation) ([]fileDetail, error) {
@@ -111,12 +115,15 @@ func (p *page) describeFiles(ctx context.Context, published *change.Published, w
 	var files []fileDetail
 	if published.Status == change.StatusApplied {
 		bases, err := p.reader.StatFiles(ctx, published.Position-1, paths)
-		if errors.Is(err, apierror.PositionExpired) { // published is the oldest change
+		isOldest := errors.Is(err, apierror.PositionExpired)
+		if isOldest {
 			bases, err = make([]change.Entry, len(paths)), nil
 		}
 		for index, base := range bases {
 			saved := &side{Entry: omitAbsent(current[index])}
-			files = append(files, fileDetail{JSONPath: change.NewJSONPath(paths[index]), Base: omitAbsent(base), Saved: saved})
+			files = append(files, fileDetail{
+				JSONPath: change.NewJSONPath(paths[index]), Base: omitAbsent(base), Saved: saved, isBaseExpired: isOldest && namesBase(writes[index]),
+			})
 		}
 		return files, err
 	}
@@ -127,6 +134,7 @@ func (p *page) describeFiles(ctx context.Context, published *change.Published, w
 			return nil, err
 		}
 		file := fileDetail{JSONPath: change.NewJSONPath(difference.Path), Base: difference.Old, Saved: &side{Entry: difference.New}}
+		file.isBaseExpired = difference.IsOldExpired
 		for _, put := range published.ListPuts() {
 			if put.Path == difference.Path {
 				difference.New.Locator = put.Locator // its offset depends on the operations that subset omits
@@ -154,8 +162,12 @@ func (p *page) addPatches(ctx context.Context, files []fileDetail) {
 	defer cancel()
 	bases := map[*side]*change.Entry{}
 	for _, file := range files {
-		if bases[file.Saved] = file.Base; file.Winner != nil {
-			bases[file.Winner] = file.Base
+		for _, target := range []*side{file.Saved, file.Winner} {
+			if target != nil && file.isBaseExpired {
+				target.Note = "There is no patch, because the base was collected."
+			} else if target != nil {
+				bases[target] = file.Base
+			}
 		}
 	}
 	var group sync.WaitGroup

@@ -146,7 +146,7 @@ func (s *Source) readSubmoduleCommit(ctx context.Context, entry client.Entry) (s
 	if err != nil || head.Position < entry.Version {
 		return "", err
 	}
-	file, err := s.store.NewSnapshot(entry.Version).ReadFile(ctx, entry.Path)
+	file, err := s.store.ReadVersion(ctx, entry.Path, entry.Version)
 	if errors.Is(err, client.ErrNotFound) || err == nil && file.SHA256 != entry.SHA256 {
 		return "", nil
 	}
