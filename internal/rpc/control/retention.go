@@ -34,9 +34,10 @@ func (c *Client) StartRedaction(ctx context.Context, request protocol.RedactionR
 
 // SetMaxAge makes the leader collect the positions that are older than seconds. With 0 it collects none.
 func (c *Client) SetMaxAge(ctx context.Context, seconds uint64) (cluster.Retention, error) {
-	return dereferenceRetention(submitWithIdentity(ctx, c, protocol.SetMaxAge, func(identity protocol.RequestIdentity) *protocol.MaxAgeRequest {
-		return &protocol.MaxAgeRequest{Identity: identity, Seconds: seconds}
-	}))
+	return dereferenceRetention(submitWithIdentity(ctx, c, protocol.SetMaxAge,
+		func(identity protocol.RequestIdentity) *protocol.MaxAgeRequest {
+			return &protocol.MaxAgeRequest{Identity: identity, Seconds: seconds}
+		}))
 }
 
 // WaitForCollection returns when neither the archive nor a running node holds what generation has removed.
