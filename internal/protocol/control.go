@@ -27,6 +27,9 @@ var (
 	CreateToken      = defineCall[TokenRequest, IssuedToken](13, "CreateToken", getControlProfile)
 )
 
+// ArchiveLossName replaces the shard's number in AcceptDataLoss, to give up what the archive has lost.
+const ArchiveLossName = "archive"
+
 // ViewRequest names the view that the caller has.
 type ViewRequest struct {
 	HistoryID string

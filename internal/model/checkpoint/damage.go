@@ -10,9 +10,9 @@ import (
 type Damage struct {
 	// Description is empty unless the last checkpoint is damaged.
 	Description string
-	// IsPermanent means that no node has the data of a rebuild.
+	// IsPermanent means that an operator has accepted the loss that Description names.
 	IsPermanent bool
-	// IsCopyPending is set by a restore, until the leader has seen that the archive no longer needs the source. Nothing is checked meanwhile.
+	// IsCopyPending is set by a restore, until the leader has copied the checkpoint from the source, and checked the copy.
 	IsCopyPending bool
 	// Points has the numbers of the damaged restore points, and of the last checkpoint if that is damaged.
 	Points []uint64
@@ -38,6 +38,7 @@ func (d *Damage) AffectsCheckpoint(number uint64) bool {
 }
 
 // HoldsTrimming reports whether a node's data may be the last copy of a lost object.
+// It decides every deletion: trimming, eviction, purges, drains, moves of slots, retirements and rejoins.
 func (d *Damage) HoldsTrimming() bool {
 	return d.IsCopyPending || d.AffectsLastCheckpoint() && !d.IsPermanent
 }

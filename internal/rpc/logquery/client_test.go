@@ -142,3 +142,17 @@ func TestLargeItemsAreReadInRanges(t *testing.T) {
 	replica := mockReplica(holdAll)
 	requireContents(t, startClient(t, replica, replica, replica), locators)
 }
+
+func TestEveryReplicaIsAskedForATrimmedRecord(t *testing.T) {
+	trimmed := mockReplica(func(change.Locator) protocol.ContentStatus { return protocol.ContentTrimmed })
+	ctx, locators := WithEveryReplica(t.Context()), makeLocators(20, 1)[1:]
+	for holder := range cluster.ReplicaCount {
+		handlers := []contentHandler{trimmed, trimmed, trimmed}
+		handlers[holder] = mockReplica(holdAll)
+		contents, err := startClient(t, handlers...).ReadContent(ctx, locators)
+		require.NoError(t, err)
+		require.Equal(t, makeContent(locators[3]), contents[3])
+	}
+	_, err := startClient(t, trimmed, mockReplica(holdNone), mockReplica(holdNone)).ReadContent(ctx, locators)
+	require.ErrorIs(t, err, ErrTrimmed)
+}

@@ -98,6 +98,15 @@ func (c *copier) copyCheckpoint(ctx context.Context, copied checkpoint.Checkpoin
 	return *missingErr.Load()
 }
 
+func (c *copier) countMissingPacks() (missingCount int) {
+	for _, isCopied := range c.isCopied {
+		if !*isCopied {
+			missingCount++
+		}
+	}
+	return missingCount
+}
+
 // copyPack copies the objects that hold files, in order. It verifies each file before it uploads the object in which that ends,
 // so a pack whose objects are all in the target has been verified.
 func (c *copier) copyPack(ctx context.Context, pack checkpoint.Pack, files []checkpoint.File) error {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	completionKey = "restore/complete"
 	// backgroundWorkerCount workers copy in the leader.
 	backgroundWorkerCount = 4
+	// A pack counts as lost after lossConfirmationCount copies in a row have failed on it, because the source may have been remounted.
+	lossConfirmationCount = 3
 )
 
 // restoreChoice is the checkpoint of a restore.
@@ -138,8 +141,8 @@ func (b *referringBucket) List(ctx context.Context, start string) iter.Seq2[buck
 	}
 }
 
-// omitReferences returns the store of the objects that s itself has.
-func (s Store) omitReferences() Store {
+// OmitReferences returns the store of the objects that s itself has.
+func (s Store) OmitReferences() Store {
 	if referring, isReferring := s.Bucket.(*referringBucket); isReferring {
 		s.Bucket = referring.Bucket
 	}
@@ -148,11 +151,33 @@ func (s Store) omitReferences() Store {
 
 // BackgroundCopy ends a restore by reference. Run must not be called concurrently.
 type BackgroundCopy struct {
+	// HistoryID must have claimed the target.
+	HistoryID string
 	// Source is the URL of the source, once Run has found a copy pending. It and the progress may be read during Run.
 	Source atomic.Pointer[string]
 	CopyProgress
 	// Warning, after Run, is a failure that did not prevent the completion.
 	Warning error
+
+	// The last failureCount runs have each failed on missingCount packs. A run skips the copied ones, so those were the same.
+	missingCount, failureCount int
+}
+
+// confirmLoss returns partialErr, the result of a copy, until its missing packs are known to be lost.
+func (c *BackgroundCopy) confirmLoss(ctx context.Context, copier *copier, choice restoreChoice, partialErr error) error {
+	// An unmounted source lacks the pin too.
+	if err := copier.source.readRecord(ctx, formatPinKey(choice.pinOwner, choice.Checkpoint), new(checkpoint.Checkpoint)); err != nil {
+		c.failureCount = 0
+		return err
+	}
+	if missingCount := copier.countMissingPacks(); missingCount != c.missingCount {
+		c.missingCount, c.failureCount = missingCount, 0
+	}
+	if c.failureCount++; c.failureCount < lossConfirmationCount {
+		return partialErr
+	}
+	c.Warning = partialErr
+	return nil
 }
 
 // Run returns nil once target needs no other archive. Objects that the source has lost are left to the scrub.
@@ -161,31 +186,36 @@ func (c *BackgroundCopy) Run(ctx context.Context, target Store) error {
 	if !isReferring {
 		return nil
 	}
-	loaded, err := referring.loadReference(ctx)
-	if err != nil {
+	checkTarget := func(ctx context.Context) error {
+		err := target.CheckHistory(ctx, c.HistoryID)
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s", ErrEmptied, emptiedRemedy)
+		}
 		return err
-	} else if loaded.sourceURL == "" {
-		return target.readRecord(ctx, clusterKey, new(ownerID)) // an unmounted archive lacks the choice too
+	}
+	// An unmounted archive lacks the choice too.
+	loaded, err := referring.loadReference(ctx)
+	if err = cmp.Or(err, checkTarget(ctx)); err != nil || loaded.sourceURL == "" {
+		return err
 	}
 	opened, err := referring.open(loaded.sourceURL)
 	if err != nil {
 		return err
 	}
-	source, own := Store{Bucket: opened}, target.omitReferences()
+	source, own := Store{Bucket: opened}, target.OmitReferences()
 	if loaded.source != nil {
 		c.Source.Store(&loaded.sourceURL)
 		// After another leader has completed the copy, a purge may delete what this one would upload again.
 		checkPending := func(ctx context.Context) error {
 			if current, err := referring.loadReference(ctx); err != nil || current.source != nil {
-				return err
+				return cmp.Or(err, checkTarget(ctx))
 			}
 			return errors.New("another leader has completed the copy")
 		}
 		copier := newCopier(source, own, &c.CopyProgress)
 		copier.workerCount, copier.checkPending = backgroundWorkerCount, checkPending
 		if err = copier.copyCheckpoint(ctx, loaded.Checkpoint); errors.Is(err, errPartialCopy) {
-			// An unmounted source lacks the pin too.
-			c.Warning, err = err, source.readRecord(ctx, formatPinKey(loaded.pinOwner, loaded.Checkpoint), new(checkpoint.Checkpoint))
+			err = c.confirmLoss(ctx, copier, loaded.restoreChoice, err)
 		}
 		if err == nil {
 			err = own.readOrCreateRecord(ctx, completionKey, new(ownerID))

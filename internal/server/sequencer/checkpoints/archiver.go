@@ -41,9 +41,8 @@ type Archiver struct {
 	// catalog is the last that an attempt has read.
 	catalog *checkpoint.Catalog
 	// backupGoal is the highest checkpoint number that a backup waits for, or 0.
-	backupGoal uint64
-	// mayReclaim lets the next cycle write to an emptied archive.
-	mayReclaim  bool
+	backupGoal  uint64
+	reclaim     reclaimConsent
 	nextAttempt time.Duration
 	// marked has every change from before coveredAt.
 	coveredAt time.Duration
@@ -169,15 +168,13 @@ func (a *Archiver) verifyArchive() {
 	var marker checkpoint.Checkpoint
 	isMarkerLost := false
 	fetchMarker := func(ctx context.Context, store archive.Store) (err error) {
-		if marker, err = store.ReadOwnMarker(ctx, view.HistoryID, known.Committed.MarkerNumber, known.HasCheckpoint()); err == nil {
-			err = store.Claim(ctx, view)
-		}
+		marker, err = store.ClaimOwnArchive(ctx, view, known.Committed.MarkerNumber, known.HasCheckpoint())
 		if isMarkerLost = known.HasCheckpoint() && (errors.Is(err, archive.ErrEmptied) || errors.Is(err, archive.ErrChecksum)); isMarkerLost {
 			return nil
 		}
 		return err
 	}
-	a.runStep("the check of the archive's identity and marker", fetchMarker, func() {
+	a.runIdentityStep("the check of the archive's identity and marker", fetchMarker, func() {
 		// Without the read, a deposed leader would stop at the marker of its successor.
 		a.Raft.ReadIndex(a.makeStepCallback(func() {
 			if isMarkerLost {
@@ -191,14 +188,13 @@ func (a *Archiver) verifyArchive() {
 
 // rewriteMarker ends a cycle. The objects that were lost with the marker are left to the scrubber.
 func (a *Archiver) rewriteMarker() {
-	view, marker, isForced := a.State.View, a.State.GetLastMarker(), a.mayReclaim
-	a.mayReclaim = false
+	view, marker, isForced := a.State.View, a.State.GetLastMarker(), a.Now < a.reclaim.expiresAt
 	write := func(ctx context.Context, store archive.Store) error {
 		return store.RewriteMarker(ctx, view, marker, isForced)
 	}
-	a.runStep(a.step, write, func() {
+	a.runIdentityStep(a.step, write, func() {
 		a.Logger.Warn("the archive had lost its commit marker, which was written again", "checkpoint", marker.Number)
-		a.isVerified = false
+		a.isVerified, a.reclaim = false, reclaimConsent{isSpent: true}
 		a.scrubber.requestCheck()
 		a.endCycle(nil)
 	})
@@ -211,7 +207,7 @@ func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 			ErrBehindArchive, archive.AheadDescription, marker.Head.Position, committed.Head.Position, a.DescribeArchiveRestore()))
 		return
 	}
-	a.isVerified, a.mayReclaim = true, false
+	a.isVerified, a.reclaim = true, reclaimConsent{isSpent: true}
 	switch view := a.State.View; {
 	case a.hasUnfinishedCommit():
 		a.writeMarker(a.coveredAt)

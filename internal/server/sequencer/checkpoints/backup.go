@@ -41,12 +41,6 @@ func (a *Archiver) PollBackup(requestedGoal uint64) *protocol.Progress {
 	return progress
 }
 
-// PollRebuild serves protocol.PollRebuild.
-func (a *Archiver) PollRebuild(requestedGoal uint64) *protocol.Progress {
-	a.mayReclaim = true
-	return a.PollBackup(requestedGoal)
-}
-
 // findBackup returns the first backup point from the number goal on that is not known to be damaged.
 func (a *Archiver) findBackup(goal uint64) (_ checkpoint.RestorePoint, found bool) {
 	for _, point := range a.marked.RestorePoints.Points {

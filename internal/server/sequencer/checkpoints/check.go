@@ -3,6 +3,7 @@ package checkpoints
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
@@ -22,12 +23,12 @@ type archiveCheck struct {
 	// base is the first intact candidate, if the marker's own checkpoint is damaged.
 	base  *checkpoint.Checkpoint
 	files []checkpoint.File
-	// lacksClaim means that the archive was emptied or unmounted.
+	// lacksClaim means that the archive was emptied, unmounted or replaced.
 	lacksClaim bool
 }
 
 func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error {
-	inventory, err := store.TakeInventory(ctx, c.suspects)
+	inventory, err := store.OmitReferences().TakeInventory(ctx, c.suspects)
 	if err != nil {
 		return err
 	}
@@ -38,8 +39,8 @@ func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error 
 	loss, err := inventory.FindLoss(ctx, addFile, c.marker.ListProtected()...)
 	if err == nil && loss.Description != "" {
 		if err = c.locateLoss(ctx, inventory, addFile); err == nil {
-			err = store.CheckHistory(ctx, c.historyID) // an unmounted directory has lost nothing
-			c.lacksClaim = archive.IsLoss(err)
+			err = store.CheckHistory(ctx, c.historyID) // no rebuild may start in an unmounted directory
+			c.lacksClaim = archive.IsLoss(err) || errors.Is(err, archive.ErrForeign)
 		}
 	}
 	slices.SortFunc(c.files, func(a, b checkpoint.File) int {

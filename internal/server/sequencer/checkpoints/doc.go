@@ -29,8 +29,8 @@
 //
 // A check compares every listed checkpoint with a listing of the archive. A pass reads every file and compares its
 // checksum. A check confirms what a pass suspects, and a Raft command records the result. A rebuild is an attempt whose
-// jobs continue the newest intact checkpoint, or an empty one. If every node that could do a job has trimmed its data,
-// checkpoints and trimming continue with the damage, and the rebuild is tried again each hour.
+// jobs continue the newest intact checkpoint, or an empty one. If it fails, checkpoints continue with the damage, and it is
+// repeated with a growing delay. Trimming stays held until it succeeds, or an operator accepts the damage.
 //
 // An operator's consent to a loss names a shard, a position, and the boot ID of each of the shard's servers. The leader
 // passes it to a job only after the job has failed on every running member of the group, because one may have the

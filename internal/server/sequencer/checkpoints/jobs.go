@@ -38,8 +38,6 @@ type job struct {
 	retry retryState
 	// lackingMembers have failed on a record that no log server has.
 	lackingMembers []cluster.NodeID
-	// trimmedNodes have failed in a rebuild on data that they have trimmed.
-	trimmedNodes []cluster.NodeID
 }
 
 func (j *job) assignNode(node cluster.NodeID, now time.Duration) {
@@ -177,7 +175,7 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 		a.recordFailure(&failed.retry, fmt.Sprintf("%s failed: %.500s%s", a.describeJob(failed, from), result.Failure, remedy))
 		failed.removeUploader(from)
 		if a.unassignJob(failed); current.isRebuild {
-			a.rebuilder.recordJobFailure(failed, from, result)
+			a.rebuilder.recordJobFailure(failed)
 		}
 	default:
 		current.jobs[index].recordProgress(result.UploadedBytes, a.Now)

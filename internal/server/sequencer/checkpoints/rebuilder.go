@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
-	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
 const (
@@ -28,8 +29,6 @@ type rebuilder struct {
 	// lastHourly is the number of this term's last hourly point. A check of an earlier checkpoint may say nothing about the later ones.
 	lastHourly uint64
 	retry      retryState
-	// isImpossible means that every node that could do a job has trimmed its data.
-	isImpossible bool
 }
 
 // listCandidates returns the checkpoints that a rebuild may continue, newest first. Apart from the last, which is the empty one,
@@ -56,9 +55,9 @@ func (r *rebuilder) hasFailed() bool { return r.retry.failure != "" }
 // recordCheck takes the newest intact candidate, or nil, if the last checkpoint isDamaged.
 func (r *rebuilder) recordCheck(isDamaged bool, base *checkpoint.Checkpoint) {
 	if r.base = base; !isDamaged {
-		r.retry, r.isImpossible = retryState{}, false
+		r.retry = retryState{}
 	} else if base == nil {
-		r.retry.failure, r.isImpossible = "a purge has replaced every earlier checkpoint", true
+		r.retry.failure = "a purge has replaced every earlier checkpoint"
 	}
 	r.dropStaleBase()
 }
@@ -72,7 +71,7 @@ func (r *rebuilder) recordCommit() {
 		points[len(points)-1].IsHourly {
 		r.base, r.lastHourly = nil, a.marked.Number
 		a.scrubber.requestCheck()
-		if a.State.Damage.AffectsLastCheckpoint() && !r.isImpossible {
+		if a.State.Damage.AffectsLastCheckpoint() && (!r.hasFailed() || a.attempt != nil && a.attempt.isRebuild) {
 			a.scrubber.outdatedID = a.scrubber.startedID
 		}
 	}
@@ -94,20 +93,14 @@ func (r *rebuilder) retryNow() {
 }
 
 // recordJobFailure may end the attempt.
-func (r *rebuilder) recordJobFailure(failed *job, node cluster.NodeID, result *protocol.ArchiveResult) {
+func (r *rebuilder) recordJobFailure(failed *job) {
 	a := r.archiver
-	if result.LacksData {
-		failed.trimmedNodes = append(failed.trimmedNodes, node)
-	}
-	candidates := a.listCandidates(failed)
-	isImpossible := !slices.ContainsFunc(candidates, func(id cluster.NodeID) bool { return !slices.Contains(failed.trimmedNodes, id) })
-	if !isImpossible && failed.retry.failureCount < maxFailuresPerNode*len(candidates) {
+	if failed.retry.failureCount < maxFailuresPerNode*len(a.listCandidates(failed)) {
 		return
 	}
 	delay := a.Limits.CheckpointInterval << min(r.retry.failureCount, maxRetryShift)
-	if r.isImpossible = isImpossible; isImpossible {
+	if a.State.Damage.IsPermanent {
 		delay = max(delay, a.Limits.RestorePointInterval)
-		a.scrubber.requestCheck() // which records it
 	}
 	r.retry = retryState{failure: failed.retry.failure, failureCount: r.retry.failureCount + 1, retryAt: a.Now + delay}
 	a.nextAttempt = 0
@@ -127,12 +120,27 @@ func (a *Archiver) DescribeDamage() string {
 	switch damage := &a.State.Damage; {
 	case !damage.AffectsLastCheckpoint():
 		return ""
-	case damage.IsPermanent || a.rebuilder.isImpossible:
-		return a.describeLoss() + `; no node has a copy, so put the object back and run ` + "`cutlog backup`" +
+	case damage.IsPermanent:
+		return a.describeLoss() + "; an operator has accepted the loss, so trimming continues; put the object back and run `cutlog backup`" +
 			`, or see "Damage" in docs/backup.md`
+	case !a.isVerified:
+		return a.describeLoss() + "; nothing is trimmed meanwhile"
 	case a.rebuilder.hasFailed():
 		return fmt.Sprintf("%s; nothing is trimmed until it is rebuilt, but %s; start the stopped nodes or put the object back, "+
-			"and run `cutlog backup`", a.describeLoss(), a.rebuilder.retry.failure)
+			"and run `cutlog backup`; if no node has a copy, resume trimming with `cutlog cluster accept-data-loss %s`",
+			a.describeLoss(), a.rebuilder.retry.failure, protocol.ArchiveLossName)
 	}
 	return a.describeLoss() + "; the nodes trim nothing and upload it again, which `cutlog backup` waits for"
+}
+
+// PlanDamageAcceptance returns the command with which an operator ends the hold on deletions, or a refusal.
+func (c *Controller) PlanDamageAcceptance() (*state.Command, error) {
+	a, damage := c.GetArchiver(), &c.State.Damage
+	switch {
+	case a == nil || !damage.AffectsLastCheckpoint():
+		return nil, apierror.New(apierror.InvalidArgument, "the archive is not known to have lost data of the last checkpoint")
+	case !damage.IsPermanent && !a.rebuilder.hasFailed():
+		return nil, apierror.New(apierror.InvalidArgument, "no rebuild has failed yet, so the loss may be repairable: %s", a.DescribeDamage())
+	}
+	return &state.Command{Kind: state.CommandAcceptDamage, Loss: damage.Description}, nil
 }

@@ -2,41 +2,37 @@ package checkpoints
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/civet-labs/cutlog/internal/server/archive"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
-// restoreCopy copies what a restore by reference has left in its source. The sweeper and the scrubber wait for it.
+// restoreCopy copies what a restore by reference has left in its source. The sweeper waits for it.
+// The check that follows it replaces State.Damage, and so ends the hold only if the archive has every object.
 type restoreCopy struct {
-	archiver  *Archiver
-	isRunning bool
-	task      archive.BackgroundCopy
-	retry     retryState
+	archiver              *Archiver
+	isRunning, isFinished bool
+	task                  archive.BackgroundCopy
+	retry                 retryState
 }
 
 func (r *restoreCopy) tick() {
 	a := r.archiver
-	if r.isRunning || a.Now < r.retry.retryAt {
+	if r.isFinished && !a.scrubber.isChecking {
+		a.scrubber.startCheck()
+	}
+	if r.isRunning || r.isFinished || a.Now < r.retry.retryAt {
 		return
 	}
-	r.isRunning = true
-	finish := func(err error) {
-		if r.isRunning = false; err != nil {
-			a.recordFailure(&r.retry, "the copy of the restored checkpoint failed: "+err.Error())
-		}
-	}
+	r.isRunning, r.task.HistoryID = true, a.State.View.HistoryID
 	a.checkpoints.startTask(r.task.Run, func(err error) {
-		if err == nil && a.isCurrent() {
-			if r.task.Warning != nil {
-				a.Logger.Warn("the copy of the restored checkpoint has ended with a failure", "error", r.task.Warning)
-			}
-			if err = a.Propose(&state.Command{Kind: state.CommandRecordDamage}, finish); err == nil {
-				return
-			}
+		if r.isRunning, r.isFinished = false, err == nil; err != nil {
+			a.isVerified = a.isVerified && !errors.Is(err, archive.ErrEmptied)
+			a.recordFailure(&r.retry, "the copy of the restored checkpoint failed: "+err.Error())
+		} else if r.task.Warning != nil {
+			a.Logger.Warn("the copy of the restored checkpoint has ended with a failure", "error", r.task.Warning)
 		}
-		finish(err)
 	})
 }
 

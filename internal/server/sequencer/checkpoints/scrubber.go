@@ -89,7 +89,7 @@ func (s *scrubber) startCheck() {
 	finish := func(err error) {
 		if s.isChecking = false; err != nil {
 			s.isCheckCurrent, s.startedID = false, lastStartedID
-			a.isVerified = a.isVerified && !check.lacksClaim
+			a.isVerified = a.isVerified && !check.lacksClaim // the next cycle records the loss
 			a.recordFailure(&s.retry, "the check of the archive's objects failed: "+err.Error())
 			return
 		}
@@ -121,14 +121,20 @@ func (s *scrubber) recordDamage(check *archiveCheck, finish func(error)) {
 	} else {
 		a.rebuilder.recordCheck(isDamaged, check.base)
 	}
-	damage.IsPermanent = isDamaged && a.rebuilder.isImpossible
+	damage.IsPermanent = a.State.Damage.IsPermanent && a.State.Damage.Description == damage.Description
 	damage.CorruptFiles = damage.CorruptFiles[:min(len(damage.CorruptFiles), maxRecordedFileCount)]
-	if known := a.State.Damage; known.Description == damage.Description && known.IsPermanent == damage.IsPermanent &&
+	if known := a.State.Damage; known.Description == damage.Description && !known.IsCopyPending &&
 		slices.Equal(known.Points, damage.Points) && slices.Equal(known.CorruptFiles, damage.CorruptFiles) {
 		finish(nil)
 		return
 	}
-	a.Logger.Warn("the known damage of the archive has changed", "last_checkpoint", damage.Description, "damaged_checkpoints", damage.Points)
+	a.proposeDamage(damage, finish)
+}
+
+func (a *Archiver) proposeDamage(damage checkpoint.Damage, finish func(error)) {
+	if len(damage.Points)+len(a.State.Damage.Points) > 0 {
+		a.Logger.Warn("the known damage of the archive has changed", "last_checkpoint", damage.Description, "damaged_checkpoints", damage.Points)
+	}
 	if err := a.Propose(&state.Command{Kind: state.CommandRecordDamage, Damage: damage}, finish); err != nil {
 		finish(err)
 	}

@@ -1,7 +1,6 @@
 package sequencing
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -109,24 +108,24 @@ func TestLostObjectHoldsTrimmingUntilItIsRebuilt(t *testing.T) {
 	require.NotContains(t, h.listProblems(), "archive")
 }
 
-func TestCheckpointsAndTrimmingContinueIfNoNodeHasACopy(t *testing.T) {
+func TestOnlyAnOperatorEndsTheHoldIfNoNodeHasACopy(t *testing.T) {
 	h := newArchiveHarness(t, 2, controller.Limits{})
-	entries := archivetest.ListEntries(t, h.getStore(), h.backUp(3))
-	isLayer := func(entry checkpoint.Entry) bool { return entry.Kind == checkpoint.RowLayer }
-	key := formatObjectKey(entries[slices.IndexFunc(entries, isLayer)].File)
+	key := h.listLayerKeys(h.backUp(3))[0]
 	data := h.bucket.GetObjects()[key]
 	require.NoError(t, h.bucket.Delete(t.Context(), key))
-	h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
-		if result.Kind == protocol.SlotJob && h.isRebuilding {
-			result.IsDone, result.Failure, result.LacksData = false, "trimmed", true
-		}
-	}
+	h.failRebuilds()
 	require.Regexp(t, key+".*no node has a copy", h.runPolls((*Machine).PollBackup).Failure)
 	h.requestCut(1, 9)
 	h.advanceTime(time.Minute)
 	require.EqualValues(t, 9, h.readMarker().Head.Position)
+	require.True(t, h.waitForLeader().env.State.Damage.HoldsTrimming())
+	require.Contains(t, h.listProblems(), "`cutlog cluster accept-data-loss archive`")
+
+	require.NoError(t, h.acceptArchiveLoss())
+	h.restartLeader()
+	h.advanceTime(time.Minute)
 	require.False(t, h.waitForLeader().env.State.Damage.HoldsTrimming())
-	require.Contains(t, h.listProblems(), "no node has a copy")
+	require.Contains(t, h.listProblems(), "an operator has accepted the loss")
 
 	require.NoError(t, h.bucket.Create(t.Context(), key, data))
 	h.backUp(10)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
@@ -162,6 +163,16 @@ func (s *State) commitCheckpoint(store raftstore.Transaction, marker checkpoint.
 	clearCoverage(store, &s.Committed)
 	s.Committed, s.Begun = s.Begun, Coverage{}
 	s.writeCheckpointState(store)
+}
+
+// acceptDamage refuses a consent that was given to other damage than the recorded one.
+func (s *State) acceptDamage(store raftstore.Transaction, description string) *apierror.Error {
+	if description != s.Damage.Description {
+		return apierror.New(apierror.InvalidArgument, "the known damage of the archive has just changed; see `cutlog status`")
+	}
+	s.Damage.IsPermanent = true
+	s.writeCheckpointState(store)
+	return nil
 }
 
 func clearCoverage(store raftstore.Transaction, cleared *Coverage) {

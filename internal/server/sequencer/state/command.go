@@ -39,6 +39,9 @@ const (
 // CommandRecordAge advances the AgeClock.
 const CommandRecordAge CommandKind = 27
 
+// CommandAcceptDamage sets Damage.IsPermanent, if Damage.Description is still the command's Loss.
+const CommandAcceptDamage CommandKind = 43
+
 // hashesFlag is added to the kind of a command whose tails or end have running hashes. Format version 1 has none.
 const hashesFlag CommandKind = 0x40
 
@@ -175,6 +178,9 @@ func (m *Command) codeFields(c *codec.Coder) {
 		}
 	case CommandRecordDamage:
 		m.Damage.Code(c)
+	case CommandAcceptDamage:
+		codec.Uint(c, &m.RequestID)
+		c.String(&m.Loss)
 	case CommandTrim:
 		codec.Uint(c, &m.Cut)
 		codec.Uint(c, &m.Position)

@@ -72,12 +72,13 @@
 //   - 16, commit a checkpoint that has its marker, if it is the prepared one: checkpoint.
 //   - 17, trim: the last cut to delete or 0, its last position, list of (shard, segment).
 //   - 18, prepare a checkpoint, if its attempt is the begun one: checkpoint, restore points.
-//   - 19, record the archive's damage: a description if the last checkpoint has any, whether it is permanent, whether a
+//   - 19, record the archive's damage: a description if the last checkpoint has any, whether it is accepted, whether a
 //     restore's copy is pending, the damaged checkpoints' numbers, the corrupt files.
 //   - 27, advance the clock of ages: elapsed milliseconds, the head's position.
 //   - 31, evict the logs that have no live segment: list of agents.
 //   - 39, add a suspension rule: request ID, pattern, whether it suspends. A suspension also ends the epochs of the
 //     resident logs that match.
+//   - 43, accept the archive's damage, if it still has that description: request ID, description.
 //
 // Kinds 2, 4, 5 and 6 have 64 added if running hashes follow their fields: one for each tail, or one for the end.
 //

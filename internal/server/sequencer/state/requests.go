@@ -70,6 +70,8 @@ func (s *State) applyRequest(store raftstore.Transaction, request *Command) erro
 		refusal = s.deleteTag(store, request.TagName)
 	case CommandAddRule:
 		refusal = s.addRule(store, request.Rule)
+	case CommandAcceptDamage:
+		refusal = s.acceptDamage(store, request.Loss)
 	case CommandSetView:
 		if request.View.Version != s.View.Version+1 {
 			return ErrViewChanged
