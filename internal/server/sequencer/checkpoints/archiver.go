@@ -47,6 +47,8 @@ type Archiver struct {
 	// marked has every change from before coveredAt.
 	coveredAt time.Duration
 	retry     retryState
+	// maintenanceRetry spaces the attempts that only a failed collection or rewrite needs.
+	maintenanceRetry retryState
 	// unconfirmed is zero if two resolvers named the last head.
 	unconfirmed unconfirmedHead
 
@@ -117,13 +119,13 @@ func (a *Archiver) isCovered() bool {
 func (a *Archiver) isAttemptDue() bool {
 	retention, points := &a.State.View.Retention, &a.marked.RestorePoints
 	isCollecting := a.marked.CollectedGeneration < retention.Generation || points.PurgeGeneration < retention.PurgeGeneration
-	isAwaited := a.backupGoal != 0 || isCollecting
+	isAwaited := a.backupGoal != 0 || isCollecting && a.Now >= a.maintenanceRetry.retryAt
 	if a.State.Damage.AffectsLastCheckpoint() {
 		isAwaited = a.rebuilder.isDue()
 	}
 	// An idle cluster too must expire its restore points.
 	isPointDue := a.marked.Number != 0 && points.IsHourlyDue(a.Now-a.markedAt, a.Limits.RestorePointInterval)
-	return isAwaited || a.Now >= a.nextAttempt && (isPointDue || !a.isCovered())
+	return isAwaited || a.Now >= a.nextAttempt && (isPointDue || !a.isCovered() || a.maintenanceRetry.failure != "")
 }
 
 // runStep runs a task of the cycle, and then next. A failure ends the cycle.
@@ -208,14 +210,11 @@ func (a *Archiver) compareMarker(marker checkpoint.Checkpoint) {
 		return
 	}
 	a.isVerified, a.reclaim = true, reclaimConsent{isSpent: true}
-	switch view := a.State.View; {
+	switch {
 	case a.hasUnfinishedCommit():
 		a.writeMarker(a.coveredAt)
 	case a.isAttemptDue():
-		checkShared := func(ctx context.Context, store archive.Store) error { return store.CheckShared(ctx, view) }
-		a.runStep("the check that all nodes share the archive", checkShared, func() {
-			a.proposeStep(&state.Command{Kind: state.CommandBeginAttempt}, a.startAttempt)
-		})
+		a.proposeStep(&state.Command{Kind: state.CommandBeginAttempt}, a.startAttempt)
 	default:
 		a.endCycle(nil)
 	}

@@ -37,6 +37,10 @@ type checkpointAttempt struct {
 	jobs        []*job
 	edit        checkpoint.Edit
 	isCollected bool
+	// packUploaders has the node that reported each pack of edit.
+	packUploaders map[checkpoint.Pack]cluster.NodeID
+	// maintenanceFailure is the last that a job's result has reported.
+	maintenanceFailure string
 	// isFinishing is set while the manifest is uploaded or prepared.
 	isFinishing bool
 }
@@ -46,6 +50,7 @@ func (a *Archiver) startAttempt() {
 	view := a.State.View
 	started := &checkpointAttempt{
 		planned: a.State.Begun.Checkpoint, startedAt: a.Now, heads: map[cluster.NodeID]change.Head{}, isCollected: true,
+		packUploaders: map[checkpoint.Pack]cluster.NodeID{},
 		archived: state.Archived{
 			Counters: a.State.Counters, Tags: a.State.ListTags(), RevokedTokens: view.RevokedTokens, Retention: view.Retention,
 			Ages: a.State.Ages, EvictionCounters: a.State.EvictionCounters, Suspensions: a.State.Suspensions,
@@ -83,7 +88,7 @@ func (a *Archiver) finishAttempt() {
 	planned.SetPredecessor(a.marked.Checkpoint)
 	evictions := evictionUpload{Environment: a.Environment, attempt: planned.Number, last: archived.EvictionCount}
 	upload := func(ctx context.Context, store archive.Store) error {
-		err := store.CheckShared(ctx, view)
+		err := store.CheckAccess(ctx, view)
 		if err == nil {
 			previous, err = store.ReadCatalog(ctx, current.base, previous)
 		}
@@ -101,6 +106,7 @@ func (a *Archiver) finishAttempt() {
 	a.step, current.isFinishing = "the upload of the manifest", true
 	prepare := a.makeStepCallback(func() {
 		a.catalog = previous
+		a.recordMaintenance(current.maintenanceFailure)
 		points := a.marked.RestorePoints.Advance(checkpoint.PointPlan{
 			Next: planned, Elapsed: a.Now - a.markedAt, Interval: a.Limits.RestorePointInterval,
 			IsBackup: a.isBackupDue(current), IsRebuilt: current.isRebuild,
@@ -109,7 +115,13 @@ func (a *Archiver) finishAttempt() {
 		command := &state.Command{Kind: state.CommandPrepareCheckpoint, Checkpoint: &planned, RestorePoints: points}
 		a.proposeStep(command, func() { a.writeMarker(current.startedAt) })
 	})
-	a.checkpoints.startTask(upload, func(err error) {
+	uploadOrDiscard := func(ctx context.Context, store archive.Store) error {
+		return store.RunOrDiscard(ctx, func(ctx context.Context) error { return upload(ctx, store) })
+	}
+	a.checkpoints.startTask(uploadOrDiscard, func(err error) {
+		if missing, found := errors.AsType[*archive.MissingUploadError](err); found && current.packUploaders[missing.Pack] != 0 {
+			a.Peers.GetPeer(current.packUploaders[missing.Pack]).JobFailedAt = a.Now // the next attempt prefers another node
+		}
 		if err == nil || errors.Is(err, archive.ErrNotShared) {
 			prepare(err)
 			return
@@ -118,6 +130,15 @@ func (a *Archiver) finishAttempt() {
 		current.isFinishing = false
 		a.recordFailure(&a.retry, a.step+" failed: "+err.Error())
 	})
+}
+
+// recordMaintenance takes the failure of an attempt's collection or rewrite, or "".
+func (a *Archiver) recordMaintenance(failure string) {
+	if failure == "" {
+		a.maintenanceRetry = retryState{}
+	} else {
+		a.recordFailure(&a.maintenanceRetry, failure)
+	}
 }
 
 // uploadManifest adds to the jobs' edit the replacement of the sequencer state.

@@ -8,7 +8,7 @@
 // # Markers
 //
 // Before an attempt, the leader fetches the newest marker. It stops if a linearizable read that began after the fetch
-// lacks that checkpoint. A marker names its predecessor by hash. Earlier markers are deleted, which frees their keys,
+// lacks that checkpoint. A marker names its predecessor by hash. The deletion of earlier markers frees their keys,
 // so a creation counts only if a listing after it shows no later marker.
 //
 // The archive's first object names the history ID, and a leader that finds another writes nothing. A cluster with a
@@ -19,8 +19,9 @@
 //
 // The horizon is the last hourly restore point that is at least an hour old. A dropped point stays listed until the
 // horizon reaches the checkpoint that dropped it. When the horizon advances, the leader deletes the objects of attempts
-// through the horizon that no listed checkpoint names or reserves. No later checkpoint can name them, so a deposed
-// leader does no harm. A deletion reads the pins after its marker, and keeps their objects.
+// through the horizon that no listed checkpoint names or reserves, and the markers of unlisted checkpoints. No later
+// checkpoint can name them, so a deposed leader does no harm.
+// A deletion reads the pins after its marker, and keeps their objects.
 //
 // The first checkpoint that has collected the generation of "gc --now" or "redact" drops the points of earlier
 // generations, and becomes the horizon.

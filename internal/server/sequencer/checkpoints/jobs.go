@@ -159,12 +159,8 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 		a.handleHead(from, result)
 	case index < 0:
 	case result.IsDone:
-		// The next job should go to the same node, because any other would abandon its background rewrite.
-		a.Peers.GetPeer(from).JobFailedAt = 0
 		current.jobs = slices.Delete(current.jobs, index, index+1)
-		current.edit.Added = append(current.edit.Added, result.Edit.Added...)
-		current.edit.Removed = append(current.edit.Removed, result.Edit.Removed...)
-		current.isCollected = current.isCollected && result.IsCollected
+		a.addResult(from, result)
 	case current.jobs[index].node != from:
 		if result.Failure != "" {
 			current.jobs[index].removeUploader(from)
@@ -181,6 +177,25 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 		current.jobs[index].recordProgress(result.UploadedBytes, a.Now)
 	}
 	a.advanceAttempt()
+}
+
+func (a *Archiver) addResult(from cluster.NodeID, result *protocol.ArchiveResult) {
+	current := a.attempt
+	// The next job should go to the same node, because any other would abandon its background rewrite.
+	a.Peers.GetPeer(from).JobFailedAt = 0
+	current.edit.Added = append(current.edit.Added, result.Edit.Added...)
+	current.edit.Removed = append(current.edit.Removed, result.Edit.Removed...)
+	current.isCollected = current.isCollected && result.IsCollected
+	for _, entry := range result.Edit.Added {
+		current.packUploaders[entry.File.Pack] = from
+	}
+	if result.MaintenanceFailure != "" {
+		current.maintenanceFailure = fmt.Sprintf("the rewrite of archived data by %s failed: %.500s",
+			a.GetNodeName(from), result.MaintenanceFailure)
+		if current.base.CollectedGeneration < current.planned.RetentionGeneration {
+			a.Peers.GetPeer(from).JobFailedAt = a.Now // any node can continue a collection
+		}
+	}
 }
 
 func (a *Archiver) describeJob(described *job, uploaders ...cluster.NodeID) string {

@@ -59,6 +59,8 @@ func (a *Archiver) DescribeCollectionWait(generation uint64) string {
 	switch unpurged := a.listUnpurgedNodes(generation); {
 	case isPending && a.State.Damage.AffectsLastCheckpoint():
 		return "a rebuild, because " + a.DescribeDamage()
+	case isPending && a.maintenanceRetry.failure != "" && a.FindFailure() == "":
+		return "a retry, because " + a.maintenanceRetry.failure
 	case isPending:
 		return a.DescribeCheckpointWait()
 	case len(unpurged) > maxListedNodes:
@@ -87,8 +89,10 @@ func (a *Archiver) PollCollection(generation uint64) *protocol.Progress {
 // GetLag returns for how long some change has been in no checkpoint with a marker.
 func (a *Archiver) GetLag() time.Duration { return a.Now - a.coveredAt }
 
-// GetDeletionFailure returns "" unless the last deletion of orphans failed.
-func (a *Archiver) GetDeletionFailure() string { return a.sweeper.retry.failure }
+// GetDeletionFailure returns "" unless the last deletion of orphans, collection or rewrite failed.
+func (a *Archiver) GetDeletionFailure() string {
+	return cmp.Or(a.sweeper.retry.failure, a.maintenanceRetry.failure)
+}
 
 // GetScrubFailure returns "" unless the last step of the scrub could not reach the archive.
 func (a *Archiver) GetScrubFailure() string { return a.scrubber.retry.failure }

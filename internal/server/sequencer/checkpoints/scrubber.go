@@ -165,7 +165,7 @@ func (s *scrubber) readFiles() {
 		maxRunningCount = maxUrgentBatchCount
 	}
 	// While checkpoints fail, a corrupt file may be the cause.
-	isDue := pass.isUrgent || a.Now >= pass.nextBatchAt || a.FindFailure() != ""
+	isDue := pass.isUrgent || a.Now >= pass.nextBatchAt || a.FindFailure() != "" || a.maintenanceRetry.failure != ""
 	for isDue && len(pass.files) > 0 && pass.runningCount < maxRunningCount && a.Now >= s.retry.retryAt {
 		s.readBatch(pass)
 	}

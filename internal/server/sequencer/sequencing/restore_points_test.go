@@ -135,10 +135,17 @@ func TestOnlyAnOperatorEndsTheHoldIfNoNodeHasACopy(t *testing.T) {
 func TestScrubReadsACheckpointWhoseMarkerIsBeingWritten(t *testing.T) {
 	h := newArchiveHarness(t, 1, controller.Limits{})
 	h.backUp(3)
-	h.failRequests(buckettest.Delete, "markers/")
+	isCreated := false
+	h.bucket.SetFaults(func(operation buckettest.Operation, key string) buckettest.Fault {
+		isCreated = isCreated || operation == buckettest.Create && key == "markers/00000000000000000002"
+		if isCreated && operation == buckettest.List && key == "markers/00000000000000000002" {
+			return buckettest.Fail
+		}
+		return buckettest.NoFault
+	})
 	h.requestCut(1, 5)
-	h.waitUntil("the marker exists", func() bool { return h.readMarker().Head.Position == 5 })
-	h.bucket.GetObjects()[h.findStateKey(h.readMarker())][0]++
+	h.waitUntil("the marker exists", func() bool { return isCreated })
+	h.bucket.GetObjects()[h.findStateKey(h.waitForLeader().GetPreparedCheckpoint())][0]++
 	request := protocol.ProgressRequest{}
 	for range 20 {
 		progress, err := callLeader(h, (*Machine).PollScrub, request)

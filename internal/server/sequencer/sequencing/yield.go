@@ -29,6 +29,7 @@ const (
 type yielder struct {
 	*controller.Environment
 	raft       *consensus.Node
+	archive    archiveProbe
 	lastTick   time.Duration
 	nextReport time.Duration
 	// candidate has reported a higher score than this node's, without interruption, from candidateSince to candidateSeen.
@@ -53,7 +54,7 @@ func (y *yielder) computeConnectivityScore() []uint32 {
 		groupCount += min(y.Peers.CountReachable(group.Members), 1)
 	}
 	resolverCount, gatewayCount := y.Peers.CountReachable(view.ListResolvers()), y.Peers.CountReachable(view.ListNodes(cluster.Gateway))
-	return []uint32{min(resolverCount, 1), shardCount, groupCount, resolverCount, gatewayCount, memberCount}
+	return []uint32{min(resolverCount, 1), shardCount, groupCount, resolverCount, gatewayCount, memberCount, y.archive.computeScore()}
 }
 
 func (y *yielder) tick() {
@@ -61,6 +62,7 @@ func (y *yielder) tick() {
 		y.candidate = 0
 	}
 	y.lastTick = y.Now
+	y.archive.tick()
 	y.reportConnectivity()
 }
 
