@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -111,7 +112,7 @@ type PointPlan struct {
 	Elapsed, Interval time.Duration
 	// IsRebuilt means that Next continues an earlier checkpoint than its predecessor, and so names objects that its predecessor does not.
 	IsBackup, IsRebuilt bool
-	PurgeGeneration     uint64
+	Purges              cluster.Purges
 	Damage              Damage
 }
 
@@ -121,6 +122,14 @@ func (p *PointPlan) isNextDamaged() bool { return p.Damage.AffectsLastCheckpoint
 func (r *RestorePoints) IsHourlyDue(elapsed, interval time.Duration) bool {
 	last := r.findLastHourly()
 	return last.Number == 0 || r.getAge(last)+elapsed >= interval
+}
+
+// GetHorizonAge returns the age of the point at Horizon. It is below the grace period only after a purge or a restore.
+func (r *RestorePoints) GetHorizonAge() time.Duration {
+	if index := slices.IndexFunc(r.Points, func(point RestorePoint) bool { return point.Number == r.Horizon }); index >= 0 {
+		return r.getAge(r.Points[index])
+	}
+	return r.getAge(RestorePoint{})
 }
 
 func (r *RestorePoints) findLastHourly() RestorePoint {
@@ -147,7 +156,7 @@ func (r *RestorePoints) Advance(plan PointPlan) RestorePoints {
 		IsHourly: plan.IsRebuilt || next.IsHourlyDue(0, plan.Interval), IsBackup: plan.IsBackup,
 	}
 	// A damaged checkpoint cannot replace the points, from which it may yet be rebuilt.
-	if r.PurgeGeneration < plan.PurgeGeneration && plan.PurgeGeneration <= plan.Next.CollectedGeneration && !plan.isNextDamaged() {
+	if purged := plan.Purges.GetGeneration(); r.PurgeGeneration < purged && purged <= plan.Next.CollectedGeneration && !plan.isNextDamaged() {
 		next.purgePoints(plan, &added)
 	}
 	if added.IsHourly || added.IsBackup {
@@ -157,14 +166,18 @@ func (r *RestorePoints) Advance(plan PointPlan) RestorePoints {
 	return next
 }
 
-// purgePoints replaces by added the points that may have the purged content. A damaged point may hide which objects it names.
+// purgePoints replaces by added the points that may have the purged content.
+// A damaged point may hide which objects it names, and so keep those of every earlier attempt, whatever it has collected.
 func (r *RestorePoints) purgePoints(plan PointPlan, added *RestorePoint) {
 	r.Points = slices.DeleteFunc(r.Points, func(point RestorePoint) bool {
-		isPurged := point.CollectedGeneration < plan.PurgeGeneration || slices.Contains(plan.Damage.Points, point.Number)
+		if slices.Contains(plan.Damage.Points, point.Number) {
+			point.CollectedGeneration = 0
+		}
+		isPurged := plan.Purges.AffectsCheckpoint(point.Head.Position, point.CollectedGeneration)
 		added.IsBackup = added.IsBackup || isPurged && point.IsBackup
 		return isPurged
 	})
-	r.Horizon, r.PurgeGeneration, added.IsHourly = added.Number, plan.PurgeGeneration, true
+	r.Horizon, r.PurgeGeneration, added.IsHourly = added.Number, plan.Purges.GetGeneration(), true
 }
 
 func (r *RestorePoints) dropExpiredPoints(plan PointPlan) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 func advanceMarker(marker *Marker, plan PointPlan) {
@@ -67,9 +68,9 @@ func TestPurgeReplacesOnlyThePointsWithItsContent(t *testing.T) {
 	var marker Marker
 	advanceMarker(&marker, PointPlan{IsBackup: true})
 	advanceMarker(&marker, PointPlan{IsBackup: true, Next: Checkpoint{CollectedGeneration: 1}})
-	advanceMarker(&marker, PointPlan{PurgeGeneration: 2, Next: Checkpoint{CollectedGeneration: 1}})
+	advanceMarker(&marker, PointPlan{Purges: cluster.Purges{{Generation: 2}}, Next: Checkpoint{CollectedGeneration: 1}})
 	require.Len(t, marker.RestorePoints.Points, 2, "generation 2 is not collected yet")
-	advanceMarker(&marker, PointPlan{PurgeGeneration: 1, Next: Checkpoint{CollectedGeneration: 1}})
+	advanceMarker(&marker, PointPlan{Purges: cluster.Purges{{Generation: 1}}, Next: Checkpoint{CollectedGeneration: 1}})
 	require.Equal(t, RestorePoints{Horizon: 4, PurgeGeneration: 1, Points: []RestorePoint{
 		{Checkpoint: Checkpoint{Number: 2, CollectedGeneration: 1}, IsBackup: true},
 		{Checkpoint: marker.Checkpoint, IsHourly: true, IsBackup: true},
@@ -94,7 +95,7 @@ func TestLastIntactPointStaysWhileTheLastCheckpointIsDamaged(t *testing.T) {
 	}
 	plan := PointPlan{
 		Elapsed: time.Hour, Damage: Damage{Description: "lost", Points: []uint64{3}},
-		PurgeGeneration: 1, Next: Checkpoint{CollectedGeneration: 1},
+		Purges: cluster.Purges{{Generation: 1}}, Next: Checkpoint{CollectedGeneration: 1},
 	}
 	for range 2 * HourlyLifetime {
 		advanceMarker(&marker, plan)

@@ -6,16 +6,21 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 )
 
 const pinDirectory = "pins/"
 
+// pinKeyPattern matches the results of formatPinKey, but no unfinished upload, and no key of another tool.
+var pinKeyPattern = lazyregexp.New(fmt.Sprintf(`^%s\d{%d}-[^./]+$`, pinDirectory, numberDigits))
+
 // Pin keeps the objects of a checkpoint for a restore that still reads them.
 type Pin struct {
 	Key string
+	// IsCorrupt means that only the Number of the checkpoint is known.
+	IsCorrupt bool
 	checkpoint.Checkpoint
 }
 
@@ -39,17 +44,22 @@ func formatPinKey(owner string, pinned checkpoint.Checkpoint) string {
 // ListPins returns the pins of all owners.
 func (s Store) ListPins(ctx context.Context) (pins []Pin, _ error) {
 	for object, err := range s.Bucket.List(ctx, pinDirectory) {
-		pin := Pin{Key: object.Key}
-		if err == nil && strings.Contains(pin.Key, ".") { // an unfinished upload
+		if err != nil {
+			return nil, err
+		} else if !pinKeyPattern().MatchString(object.Key) {
 			continue
-		} else if err == nil {
-			err = s.readRecord(ctx, pin.Key, &pin.Checkpoint)
 		}
-		if err == nil {
-			pins = append(pins, pin)
-		} else if !errors.Is(err, fs.ErrNotExist) {
+		pin := Pin{Key: object.Key}
+		switch err := s.readRecord(ctx, pin.Key, &pin.Checkpoint); {
+		case errors.Is(err, fs.ErrNotExist): // it was deleted after the listing
+			continue
+		case IsLoss(err):
+			pin.Number, _ = parseKeyNumber(pin.Key)
+			pin.IsCorrupt = true
+		case err != nil:
 			return nil, err
 		}
+		pins = append(pins, pin)
 	}
 	return pins, nil
 }
@@ -58,7 +68,7 @@ func (s Store) ListPins(ctx context.Context) (pins []Pin, _ error) {
 func (s Store) DeletePins(ctx context.Context, owner string, kept checkpoint.Checkpoint) error {
 	pins, err := s.ListPins(ctx)
 	for _, pin := range pins {
-		if err == nil && pin.Key == formatPinKey(owner, pin.Checkpoint) && pin.Checkpoint != kept {
+		if err == nil && pin.Key == formatPinKey(owner, pin.Checkpoint) && pin.Number != kept.Number {
 			err = s.Bucket.Delete(ctx, pin.Key)
 		}
 	}

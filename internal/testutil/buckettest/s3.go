@@ -74,6 +74,13 @@ func (s *S3) CountVersions(key string) int {
 	return len(s.versions["prefix/"+key])
 }
 
+// AddDeleteMarker hides the versions of a key, as a deletion without a version ID does.
+func (s *S3) AddDeleteMarker(key string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addVersion("prefix/"+key, objectVersion{isDeleteMarker: true})
+}
+
 // WriteError sends an error of the S3 protocol.
 func WriteError(writer http.ResponseWriter, status int, code string) {
 	writer.WriteHeader(status)
@@ -104,7 +111,7 @@ func (s *S3) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 			result.Status = "Enabled"
 		}
 	case query.Has("versions"):
-		result = s.listVersions(query.Get("prefix"))
+		result = s.listVersions(query.Get("prefix"), query.Get("key-marker"))
 	default:
 		result = s.listObjects(query.Get("prefix"), max(query.Get("start-after"), query.Get("continuation-token")))
 	}
@@ -167,15 +174,15 @@ func (s *S3) listObjects(prefix, after string) xmlResult {
 	return result
 }
 
-func (s *S3) listVersions(prefix string) xmlResult {
+func (s *S3) listVersions(prefix, after string) xmlResult {
 	result := xmlResult{XMLName: xml.Name{Local: "ListVersionsResult"}}
-	for key, versions := range s.versions {
-		for _, version := range versions {
+	for _, key := range slices.Sorted(maps.Keys(s.versions)) {
+		for _, version := range s.versions[key] {
 			element := xmlElement{XMLName: xml.Name{Local: "Version"}, Key: key, VersionID: version.id}
 			if version.isDeleteMarker {
 				element.XMLName.Local = "DeleteMarker"
 			}
-			if strings.HasPrefix(key, prefix) {
+			if key > after && strings.HasPrefix(key, prefix) {
 				result.Elements = append(result.Elements, element)
 			}
 		}

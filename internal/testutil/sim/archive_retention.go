@@ -65,6 +65,7 @@ func (s *simulation) startRedaction() {
 	}
 	position := head - s.random.Uint64N(min(head, 20))
 	request := &protocol.RedactionRequest{Redaction: cluster.Redaction{Path: "secret", From: position, Through: position, Head: head}}
+	s.points.recordPurge(position)
 	redacted, generation := s.observer.history[position-1], uint64(0)
 	disks := map[*process]logStorage{}
 	for _, p := range s.listMembers() {
@@ -94,7 +95,7 @@ func (s *simulation) startRedaction() {
 	})
 }
 
-// checkRedactedArchive requires that no restore point precedes the redaction, and that readers still learn of it.
+// checkRedactedArchive requires that no restore point has the position from before the redaction, and that readers still learn of it.
 func (s *simulation) checkRedactedArchive(position, generation uint64) {
 	s.countPath(redactionPath)
 	retention := s.newestView.Retention
@@ -107,7 +108,7 @@ func (s *simulation) checkRedactedArchive(position, generation uint64) {
 		}
 	}
 	for _, point := range s.points.marker.ListRestorable() {
-		if point.CollectedGeneration < generation && retention.Redactions.Contains("secret", position) {
+		if point.Head.Position >= position && point.CollectedGeneration < generation && retention.Redactions.Contains("secret", position) {
 			s.fail("the redaction of position %d returned, but checkpoint %d is restorable", position, point.Number)
 		}
 	}

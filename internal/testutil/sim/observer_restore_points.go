@@ -17,11 +17,21 @@ type pointObserver struct {
 	graceEnds []graceEnd
 	// pins has the checkpoint of each owner.
 	pins map[string]uint64
+	// firstPurgedPosition is the least argument of recordPurge, if hasPurge is set.
+	firstPurgedPosition uint64
+	hasPurge            bool
 }
 
 type graceEnd struct {
 	number uint64
 	time   time.Duration
+}
+
+// recordPurge precedes a request that may drop the restore points from position on.
+func (o *pointObserver) recordPurge(position uint64) {
+	if !o.hasPurge || position < o.firstPurgedPosition {
+		o.firstPurgedPosition, o.hasPurge = position, true
+	}
 }
 
 // observeMarker takes the archive's newest marker, which has just been created.
@@ -34,6 +44,11 @@ func (o *pointObserver) observeMarker() {
 	for _, point := range o.marker.ListRestorable() {
 		if slices.ContainsFunc(next.ListRestorable(), func(other checkpoint.RestorePoint) bool { return other.Number == point.Number }) {
 			continue
+		}
+		age := time.Duration(next.RestorePoints.ClockMilliseconds-point.ClockMilliseconds) * time.Millisecond
+		isYoung := age < checkpoint.BackupLifetime*s.scenario.limits.sequencer.RestorePointInterval
+		if isPurge && point.IsBackup && isYoung && point.Head.Position < o.firstPurgedPosition {
+			s.fail("a purge from position %d on dropped the backup at position %d", o.firstPurgedPosition, point.Head.Position)
 		}
 		if o.graceEnds = append(o.graceEnds, graceEnd{point.Number, s.now + grace}); point.IsHourly || point.IsBackup {
 			s.countPath(droppedPointPath)

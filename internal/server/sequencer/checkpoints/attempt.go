@@ -110,7 +110,7 @@ func (a *Archiver) finishAttempt() {
 		points := a.marked.RestorePoints.Advance(checkpoint.PointPlan{
 			Next: planned, Elapsed: a.Now - a.markedAt, Interval: a.Limits.RestorePointInterval,
 			IsBackup: a.isBackupDue(current), IsRebuilt: current.isRebuild,
-			PurgeGeneration: a.State.View.Retention.PurgeGeneration, Damage: a.State.Damage,
+			Purges: a.State.View.Retention.ListPurges(), Damage: a.State.Damage,
 		})
 		command := &state.Command{Kind: state.CommandPrepareCheckpoint, Checkpoint: &planned, RestorePoints: points}
 		a.proposeStep(command, func() { a.writeMarker(current.startedAt) })

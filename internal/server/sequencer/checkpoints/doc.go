@@ -23,8 +23,11 @@
 // checkpoint can name them, so a deposed leader does no harm.
 // A deletion reads the pins after its marker, and keeps their objects.
 //
-// The first checkpoint that has collected the generation of "gc --now" or "redact" drops the points of earlier
-// generations, and becomes the horizon.
+// The first checkpoint that has collected the generation of "gc --now" or "redact" drops the points that can
+// hold its content, and becomes the horizon. A point from before a redaction's first position stays. For a third of an
+// hour the deletion is then repeated, because an upload that its sender has abandoned can still arrive.
+//
+// A listed checkpoint or a pin that cannot be read keeps the objects of its attempt and of all earlier ones.
 //
 // # Damage
 //

@@ -97,9 +97,11 @@ func TestRedactionIsCommittedOnceAndDroppedWithItsVersions(t *testing.T) {
 	require.NoError(t, redact(2, 4, 6))
 	require.NoError(t, redact(3, 4, 10))
 	retention := h.getRetention()
-	require.Equal(t, cluster.Retention{
-		Generation: 2, PurgeGeneration: 2, Oldest: 2, Redactions: cluster.Redactions{{Path: "key", From: 2, Through: 4, Generation: 2, Head: 6}},
-	}, retention)
+	expected := cluster.Retention{
+		Generation: 2, Oldest: 2, Redactions: cluster.Redactions{{Path: "key", From: 2, Through: 4, Generation: 2, Head: 6}},
+	}
+	expected.AddPurge(2)
+	require.Equal(t, expected, retention)
 	require.EqualValues(t, 1, retention.GetExpiryGeneration())
 	require.Empty(t, retention.Truncate(5).Redactions)
 	require.Len(t, h.startCollection(6).Redactions, 1)

@@ -45,14 +45,18 @@ func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.R
 		}
 	}
 	slices.Sort(tagged)
-	if tagged = slices.Compact(tagged); oldest > max(planned.Oldest, 1) || !slices.Equal(tagged, planned.Tagged) {
+	// A redaction's purge may have kept restore points with collected history. Only a later generation starts another purge.
+	expiryGeneration := planned.GetExpiryGeneration()
+	isPurged := expiryGeneration == 0 || planned.ListPurges().AffectsCheckpoint(0, expiryGeneration-1)
+	needsGeneration := purgesRestorePoints && !isPurged && planned.PurgeGeneration == planned.Generation
+	if tagged = slices.Compact(tagged); oldest > max(planned.Oldest, 1) || !slices.Equal(tagged, planned.Tagged) || needsGeneration {
 		planned.Generation, planned.Oldest, planned.Tagged = planned.Generation+1, oldest, tagged
 		planned.Redactions = slices.DeleteFunc(slices.Clone(planned.Redactions), func(redaction cluster.Redaction) bool {
 			return planned.FindTree(redaction.From) > redaction.Head
 		})
 	}
-	if purgesRestorePoints {
-		planned.PurgeGeneration = planned.Generation
+	if purgesRestorePoints && planned.PurgeGeneration < planned.Generation {
+		planned.AddPurge(0)
 	}
 	return planned
 }
@@ -72,7 +76,8 @@ func (s *State) PlanRedaction(redaction cluster.Redaction) (cluster.Retention, e
 		return planned, nil
 	}
 	planned.Generation++
-	planned.PurgeGeneration, redaction.Generation = planned.Generation, planned.Generation
+	planned.AddPurge(redaction.From)
+	redaction.Generation = planned.Generation
 	planned.Redactions = append(slices.Clip(planned.Redactions), redaction)
 	pathBytes := 0
 	for _, listed := range planned.Redactions {

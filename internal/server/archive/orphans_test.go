@@ -1,0 +1,34 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/platform/bucket"
+	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
+)
+
+// The keys fill more than one page of a listing.
+func TestOrphansUnderDeleteMarkersAreDeleted(t *testing.T) {
+	const keyCount = 1010
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	mock := &buckettest.S3{IsVersioned: true}
+	opened, err := bucket.Open(mock.Start(t))
+	require.NoError(t, err)
+	formatKey := func(attempt uint64, index int) string {
+		return fmt.Sprintf("%s-%016x-0", formatNumberedKey(packDirectory, attempt), index)
+	}
+	for index := range keyCount {
+		require.NoError(t, opened.Create(t.Context(), formatKey(1, index), []byte("secret")))
+		mock.AddDeleteMarker(formatKey(1, index))
+	}
+	require.NoError(t, opened.Create(t.Context(), formatKey(2, 0), []byte("later")))
+	require.NoError(t, Store{Bucket: opened}.DeleteOrphans(t.Context(), 1))
+	for index := range keyCount {
+		require.Zero(t, mock.CountVersions(formatKey(1, index)), index)
+	}
+	require.Equal(t, 1, mock.CountVersions(formatKey(2, 0)))
+}
