@@ -102,9 +102,15 @@ func (s *State) putTag(store raftstore.Transaction, name string, position uint64
 	if name == protocol.LatestName && s.View.HistoryID != "" && !s.View.HasLatestTag {
 		return apierror.New(apierror.InvalidArgument, "tag name %q is reserved for a recent position", name)
 	}
-	s.Tags[name] = position
+	s.insertTag(name, position)
 	s.writeRow(store, makeTagKey(name), (*integerRow)(&position))
 	return nil
+}
+
+func (s *State) insertTag(name string, position uint64) {
+	if s.Tags[name] = position; protocol.IsImportRecordName(name) {
+		s.isImportRecord[name] = true
+	}
 }
 
 func (s *State) deleteTag(store raftstore.Transaction, name string) *apierror.Error {
@@ -112,6 +118,7 @@ func (s *State) deleteTag(store raftstore.Transaction, name string) *apierror.Er
 		return newTagNotFoundError(name)
 	}
 	delete(s.Tags, name)
+	delete(s.isImportRecord, name)
 	store.Delete(makeTagKey(name))
 	return nil
 }

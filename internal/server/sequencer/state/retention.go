@@ -14,10 +14,23 @@ import (
 // Every view has the redactions, and every read of content searches them.
 const maxRedactionCount, maxRedactionPathBytes = 4096, 512 << 10
 
+func (s *State) listImportRecords() (records []protocol.Tag) {
+	for name := range s.isImportRecord {
+		records = append(records, protocol.Tag{Name: name, Position: s.Tags[name]})
+	}
+	return records
+}
+
+// listRetainingTags parses no user's tag. For 100,000 that would block a voter for longer than the election timeout.
+func (s *State) listRetainingTags() []protocol.Tag {
+	users := slices.DeleteFunc(s.ListTags(), func(tag protocol.Tag) bool { return s.isImportRecord[tag.Name] })
+	return append(users, protocol.ListRetainingTags(s.listImportRecords())...)
+}
+
 // FindUnfinishedImport returns the oldest unfinished import of a commit whose history remains. Its rerun needs that history
 // to tell its own changes from agents' later ones, so no collection passes it.
 func (s *State) FindUnfinishedImport() (_ protocol.ImportRecord, exists bool) {
-	for _, record := range protocol.ListUnfinishedCommitImports(s.ListTags()) {
+	for _, record := range protocol.ListUnfinishedCommitImports(s.listImportRecords()) {
 		if max(record.Position, 1) >= s.View.Retention.Oldest {
 			return record, true
 		}
@@ -39,7 +52,7 @@ func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.R
 	planned := s.View.Retention
 	oldest := max(s.LimitCollection(before), planned.Oldest)
 	var tagged []uint64
-	for _, tag := range protocol.ListRetainingTags(s.ListTags()) {
+	for _, tag := range s.listRetainingTags() {
 		if 0 < tag.Position && tag.Position < oldest && planned.CheckTree(tag.Position) == nil {
 			tagged = append(tagged, tag.Position)
 		}

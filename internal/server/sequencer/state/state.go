@@ -22,7 +22,9 @@ type State struct {
 	// Logs has only the resident logs. FindLog also finds the evicted ones.
 	Logs map[string]*Log
 	Tags map[string]uint64
-	Ages AgeClock
+	// isImportRecord has the names in Tags that are not users' tags.
+	isImportRecord map[string]bool
+	Ages           AgeClock
 	// Suspensions says which agents may not be opened.
 	Suspensions agents.Rules
 
@@ -181,6 +183,7 @@ func New() *State {
 		Terms:            TermTable{commandCounts: map[uint64]uint64{}},
 		Logs:             map[string]*Log{},
 		Tags:             map[string]uint64{},
+		isImportRecord:   map[string]bool{},
 		Segments:         map[protocol.SegmentID]*Segment{},
 		OpenCounts:       map[cluster.ShardID]int{},
 		NewestSegments:   map[cluster.ShardID]protocol.SegmentID{},

@@ -159,7 +159,7 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 		}),
 		scanPrefix(store, prefixTrimPositions, s.addLoadedTrimPositions),
 		scanPrefix(store, prefixLog, func(_ []byte, log *Log) { s.addLoadedLog(log) }),
-		scanPrefix(store, prefixTag, func(name []byte, position *integerRow) { s.Tags[string(name)] = uint64(*position) }),
+		scanPrefix(store, prefixTag, func(name []byte, position *integerRow) { s.insertTag(string(name), uint64(*position)) }),
 		scanPrefix(store, prefixResult, func(_ []byte, result *requestResult) { s.results.insert(*result) }),
 		scanPrefix(store, prefixNewestSegment, func(shard []byte, id *integerRow) {
 			s.NewestSegments[cluster.ShardID(binary.BigEndian.Uint64(shard))] = uint64(*id)
