@@ -17,8 +17,9 @@ func newRedactCommand() *cobra.Command {
 		Use: "redact PATH --from POSITION --to POSITION", Short: "Remove the content of a file's versions, permanently",
 		Args: cobra.ExactArgs(1),
 		Long: "Remove the content of every put of PATH in a range of positions, losers included. Positions, messages and hashes stay.\n" +
-			"The range must not have the current version. When the command returns, the content is not in the archive or on any\n" +
-			"running node. An interrupt does not stop the removal; repeat the command to wait for it.",
+			"The range must not have the current version. When the command succeeds, the content is not in the archive or on any\n" +
+			"node, apart from stopped ones. It fails if a node does not confirm that, unless --assume-stopped names the node.\n" +
+			"An interrupt does not stop the removal; repeat the command to wait for it.",
 		Example: "  cutlog redact config/.env --from 9001 --to 9040\n  cutlog redact config/.env --from 9001 --to 9040 --force",
 	}
 	var options removal.RedactionOptions
@@ -26,7 +27,7 @@ func newRedactCommand() *cobra.Command {
 	to := command.Flags().String("to", "", "the last `position` or tag")
 	command.Flags().BoolVar(&options.Force, "force", false, "remove the content; without it, only print the plan")
 	_, _ = command.MarkFlagRequired("from"), command.MarkFlagRequired("to") // the flags exist
-	setRemovalAction(command, func(ctx context.Context, remover *removal.Remover) (any, string, error) {
+	setRemovalAction(command, &options.AssumeStopped, func(ctx context.Context, remover *removal.Remover) (any, string, error) {
 		path, err := resolveFilePath(command.Flags().Arg(0))
 		if err == nil {
 			options.From, options.To, err = remover.ResolveRange(ctx, *from, *to)

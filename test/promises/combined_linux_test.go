@@ -413,7 +413,12 @@ func (r *combinedRun) runRemoval(command *removal, arguments ...string) bool {
 		})
 		return isCovered && command.path != "" && code == "not_found"
 	}
-	output, isSuccessful := r.repeatCommandUnless(isCollected, append(arguments, "--force")...)
+	// A fault may keep any node down. The result still names each that has not purged.
+	var names []string
+	for _, node := range r.cluster.Nodes {
+		names = append(names, node.Name)
+	}
+	output, isSuccessful := r.repeatCommandUnless(isCollected, append(arguments, "--force", "--assume-stopped", strings.Join(names, ","))...)
 	isComplete := isSuccessful && !bytes.Contains(output, []byte(`"down_nodes"`)) && !bytes.Contains(output, []byte(`"removed_nodes"`))
 	r.t.Logf("%q took %s, isComplete=%t", arguments, time.Since(command.startTime).Round(time.Second), isComplete)
 	if isComplete {

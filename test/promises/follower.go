@@ -82,17 +82,12 @@ func (r *run) repeatCommandUnless(isExpected func(code string) bool, arguments .
 			return output, true
 		} else if code := getCode(err); isExpected(code) {
 			break
-		} else if !isRepeatable(arguments[0], code) || time.Now().After(deadline) {
+		} else if code != codeUnknown || time.Now().After(deadline) {
 			r.t.Errorf("%s cutlog %q: %v", time.Now().Format("15:04:05.000"), arguments, err)
 			break
 		}
 	}
 	return nil, false
-}
-
-// isRepeatable also accepts a redaction whose plan the retention has overtaken, which is a known issue.
-func isRepeatable(command, code string) bool {
-	return code == codeUnknown || command == "redact" && code == "position_expired"
 }
 
 func (r *run) readCommandPosition(arguments ...string) uint64 {

@@ -66,8 +66,15 @@ func (f *fixture) saveLeak() *leak {
 	return saved
 }
 
-func (f *fixture) redactLeak(saved *leak) string {
-	return f.runCommand(0, "redact config --from %d --to %d --force", saved.first, saved.last)
+func formatAssumeStopped(names []string) (flags string) {
+	for _, name := range names {
+		flags += " --assume-stopped " + name
+	}
+	return flags
+}
+
+func (f *fixture) redactLeak(saved *leak, stoppedNames ...string) string {
+	return f.runCommand(0, "redact config --from %d --to %d --force %s", saved.first, saved.last, formatAssumeStopped(stoppedNames))
 }
 
 // checkLeak requires that exactly the versions with the secret are redacted.
@@ -101,7 +108,7 @@ func TestRedactionRemovesASecretFromEveryRecordAndObject(t *testing.T) {
 	for _, name := range stopped {
 		f.GetNode(name).Stop()
 	}
-	output := f.redactLeak(saved)
+	output := f.redactLeak(saved, stopped...)
 	require.Equal(t, stopped, f.decodeSecret(compressibleSecret))
 	require.Equal(t, len(stopped), strings.Count(output, "not purged"), output)
 	for _, name := range stopped {

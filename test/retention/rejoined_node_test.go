@@ -24,11 +24,11 @@ func TestRedactionDoesNotNameARejoinedNodeAsRemoved(t *testing.T) {
 		}
 		return nil
 	})
-	require.Contains(t, f.redactLeak(saved), "not purged: "+name+" has left the cluster")
+	require.Contains(t, f.redactLeak(saved, name), "not purged: "+name+" has left the cluster")
 
 	f.GetNode(name).Start()
 	testcluster.WaitUntil(t, func() error {
-		if output := f.redactLeak(saved); strings.Contains(output, "not purged") {
+		if output := f.redactLeak(saved, name); strings.Contains(output, "not purged") {
 			return fmt.Errorf("redact printed %q", output)
 		}
 		return nil

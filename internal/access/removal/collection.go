@@ -19,34 +19,14 @@ type Remover struct {
 	ObserveWait func(waitsFor string)
 }
 
-// Outcome is what the results of all removals have in common.
-type Outcome struct {
-	// IsDryRun means that nothing was removed.
-	IsDryRun bool `json:"dry_run"`
-	// DownNodes may still hold the content. Each removes it after its next start.
-	DownNodes []string `json:"down_nodes,omitempty"`
-	// RemovedNodes have left the cluster, so their disks keep the content until someone erases them.
-	RemovedNodes []string `json:"removed_nodes,omitempty"`
-}
-
-func (r *Remover) waitForOutcome(ctx context.Context, generation uint64) (outcome Outcome, _ error) {
-	nodes, err := r.Sequencers.WaitForCollection(ctx, generation, r.ObserveWait)
-	for _, node := range nodes {
-		if node.Removed {
-			outcome.RemovedNodes = append(outcome.RemovedNodes, node.Name)
-		} else {
-			outcome.DownNodes = append(outcome.DownNodes, node.Name)
-		}
-	}
-	return outcome, err
-}
-
 // CollectionOptions are the options of CollectHistory.
 type CollectionOptions struct {
 	// Force removes the history. Without it, CollectHistory only returns what it would retain.
 	Force bool
 	// Now also replaces the restore points that have the history. Otherwise the archive keeps it until they are dropped.
 	Now bool
+	// AssumeStopped names nodes that are known to be stopped. With Now, any other node that does not confirm the removal fails it.
+	AssumeStopped []string
 }
 
 // Collection is the result of CollectHistory.
@@ -59,6 +39,9 @@ type Collection struct {
 
 // CollectHistory expires the positions below before, except the tagged trees, and waits until no running node holds their data.
 func (r *Remover) CollectHistory(ctx context.Context, before uint64, options CollectionOptions) (result Collection, err error) {
+	if err := r.checkStoppedNames(options.AssumeStopped); err != nil {
+		return Collection{}, err
+	}
 	request := protocol.CollectionRequest{Before: before, PurgesRestorePoints: options.Now, IsDryRun: !options.Force}
 	if result.Retention, err = r.Sequencers.StartCollection(ctx, request); err != nil {
 		return Collection{}, err
@@ -68,8 +51,12 @@ func (r *Remover) CollectHistory(ctx context.Context, before uint64, options Col
 		_, isRetained := slices.BinarySearch(result.Tagged, tag.Position)
 		return !isRetained
 	})...)
-	if result.IsDryRun = !options.Force; err == nil && options.Force {
-		result.Outcome, err = r.waitForOutcome(ctx, result.Generation)
+	switch result.IsDryRun = !options.Force; {
+	case err != nil || result.IsDryRun:
+	case options.Now:
+		result.Outcome, err = r.waitForPurge(ctx, result.Generation, options.AssumeStopped)
+	default:
+		result.Outcome, _, err = r.waitForOutcome(ctx, result.Generation)
 	}
 	return result, err
 }

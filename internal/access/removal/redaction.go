@@ -3,6 +3,7 @@ package removal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/access/reader"
@@ -18,6 +19,8 @@ type RedactionOptions struct {
 	From, To uint64
 	// Force removes the content. Without it, RedactVersions only returns its plan.
 	Force bool
+	// AssumeStopped names nodes that are known to be stopped. Any other node that does not confirm the removal fails it.
+	AssumeStopped []string
 }
 
 // Version is a put, which may have lost.
@@ -49,23 +52,13 @@ func (r *Remover) ResolveRange(ctx context.Context, from, to string) (first, las
 }
 
 // RedactVersions removes the content of the puts of path in a range of positions, and waits until neither the archive nor a
-// running node holds it. It refuses a range that has the current version.
+// node holds it, apart from stopped ones. It refuses a range that has the current version.
 func (r *Remover) RedactVersions(ctx context.Context, path string, options RedactionOptions) (Redaction, error) {
-	plan, err := r.newRedactionPlan(ctx, path, options)
+	if err := r.checkStoppedNames(options.AssumeStopped); err != nil {
+		return Redaction{}, err
+	}
+	plan, err := r.planRedaction(ctx, path, options)
 	if err != nil {
-		return Redaction{}, err
-	}
-	for _, step := range []func(context.Context) error{plan.findExpiredVersions, plan.scanHistory, plan.clipRange} {
-		if err := step(ctx); err != nil {
-			return Redaction{}, err
-		}
-	}
-	// The dry run refuses what the redaction would, before the scan of the whole tree.
-	request := protocol.RedactionRequest{Redaction: plan.selected, IsDryRun: true}
-	if _, err := r.Sequencers.StartRedaction(ctx, request); err != nil {
-		return Redaction{}, err
-	}
-	if err := cmp.Or(plan.findTags(ctx), plan.findCurrentCopies(ctx)); err != nil {
 		return Redaction{}, err
 	}
 	if plan.IsDryRun = !options.Force; plan.IsDryRun {
@@ -73,9 +66,39 @@ func (r *Remover) RedactVersions(ctx context.Context, path string, options Redac
 	}
 	retention, err := r.Sequencers.StartRedaction(ctx, protocol.RedactionRequest{Redaction: plan.selected})
 	if err == nil {
-		plan.Outcome, err = r.waitForOutcome(ctx, retention.Generation)
+		plan.Outcome, err = r.waitForPurge(ctx, retention.Generation, options.AssumeStopped)
 	}
 	return plan.Redaction, err
+}
+
+// planRedaction starts again if a collection expires a position that the plan reads.
+func (r *Remover) planRedaction(ctx context.Context, path string, options RedactionOptions) (*redactionPlan, error) {
+	var expiryError error
+	for generation := uint64(0); ; {
+		plan, err := r.newRedactionPlan(ctx, path, options)
+		if err != nil {
+			return nil, err
+		} else if expiryError != nil && plan.retention.Generation == generation {
+			return nil, expiryError
+		}
+		if err = r.completePlan(ctx, plan); !errors.Is(err, apierror.PositionExpired) {
+			return plan, err
+		}
+		expiryError, generation = err, plan.retention.Generation
+	}
+}
+
+func (r *Remover) completePlan(ctx context.Context, plan *redactionPlan) error {
+	for _, step := range []func(context.Context) error{plan.findExpiredVersions, plan.scanHistory, plan.clipRange} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	// The dry run refuses what the redaction would, before the scan of the whole tree.
+	if _, err := r.Sequencers.StartRedaction(ctx, protocol.RedactionRequest{Redaction: plan.selected, IsDryRun: true}); err != nil {
+		return err
+	}
+	return cmp.Or(plan.findTags(ctx), plan.findCurrentCopies(ctx))
 }
 
 type redactionPlan struct {

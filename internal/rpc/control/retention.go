@@ -47,6 +47,9 @@ func (c *Client) WaitForCollection(ctx context.Context, generation uint64, obser
 	return progress.UnpurgedNodes, err
 }
 
+// GetView returns the dialer's view, which FetchView updates.
+func (c *Client) GetView() *cluster.View { return c.dialer.Views.Get() }
+
 func dereferenceRetention(retention *cluster.Retention, err error) (cluster.Retention, error) {
 	if err != nil {
 		return cluster.Retention{}, err
