@@ -14,5 +14,5 @@
 //   - A deletion must be confirmed for each key. In a versioned bucket every version is deleted, so an object lock
 //     makes it fail.
 //   - Credentials come from the environment, "~/.aws/credentials", and then the machine's role. No request is
-//     anonymous.
+//     anonymous. If a refresh fails, the last credentials serve until they expire, or their file is deleted.
 package bucket

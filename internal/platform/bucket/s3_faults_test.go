@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -229,16 +228,7 @@ func TestS3ReadsAnUploadBackOnlyIfNothingElseConfirmsIt(t *testing.T) {
 func TestS3NamesTheFailureOfEachSourceOfCredentials(t *testing.T) {
 	roleServer := httptest.NewServer(makeResponder(http.StatusTeapot, ""))
 	defer roleServer.Close()
-	path := filepath.Join(t.TempDir(), "credentials")
-	for name, value := range map[string]string{
-		// With a container's URI the role comes from that address alone.
-		"AWS_CONTAINER_CREDENTIALS_FULL_URI": roleServer.URL, "AWS_CONTAINER_CREDENTIALS_RELATIVE_URI": "", "AWS_WEB_IDENTITY_TOKEN_FILE": "",
-		"AWS_ACCESS_KEY_ID": "", "AWS_ACCESS_KEY": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_SECRET_KEY": "", "AWS_PROFILE": "",
-		"AWS_CONTAINER_AUTHORIZATION_TOKEN": "", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE": "",
-		"AWS_SHARED_CREDENTIALS_FILE": path, "AWS_CONFIG_FILE": path,
-	} {
-		t.Setenv(name, value)
-	}
+	path := bucket.SetCredentialSources(t, roleServer.URL)
 	b := openBucket(t, new(buckettest.S3).Start(t))
 	requireFailure := func(expected string) {
 		for _, err := range runEachOperation(t.Context(), b) {
