@@ -57,6 +57,10 @@ type Client struct {
 	slowFlush, slowFlushExpiry time.Duration
 	// isSlowFlushUneven means that one replica was fast during such a wait.
 	isSlowFlushUneven bool
+	// outOfSpaceCause is the leader's last report that full disks stop the saves of all agents. It holds until outOfSpaceExpiry,
+	// so that a log whose segment is still open accepts no record that could only wait.
+	outOfSpaceCause  string
+	outOfSpaceExpiry time.Duration
 	// registerAt is the time of the next registerIdleLogs, or Never.
 	registerAt time.Duration
 

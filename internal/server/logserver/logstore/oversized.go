@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/platform/wakeup"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -15,6 +16,20 @@ const largeRecordMarginBytes = resumeBytes
 func (s *Store) GetMaxRecordBytes() int64 {
 	space := s.measureSpace()
 	return max(int64(min(space.FreeBytes, math.MaxInt64))-int64(space.GetReserveBytes())-largeRecordMarginBytes, largeRecordBytes)
+}
+
+// SetNeededRecordBytes makes the store trim covered files until a record with that payload size fits. It does not block.
+func (s *Store) SetNeededRecordBytes(byteCount uint64) {
+	if s.neededRecordBytes.Store(byteCount); byteCount > 0 {
+		wakeup.Notify(s.trimReady)
+	}
+}
+
+// lacksRoomForNeededRecord is false for a record that an empty disk would refuse too.
+func (s *Store) lacksRoomForNeededRecord() bool {
+	byteCount, empty := s.neededRecordBytes.Load(), s.measureSpace()
+	empty.FreeBytes = empty.TotalBytes
+	return byteCount > uint64(s.GetMaxRecordBytes()) && empty.HasRoomFor(byteCount+largeRecordMarginBytes)
 }
 
 // refuseOversized reports the entries that do not fit the disk to the Listener, and returns the others.

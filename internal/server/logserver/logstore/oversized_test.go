@@ -53,3 +53,19 @@ func TestLargeRecordNeedsNoSpaceForPreallocation(t *testing.T) {
 	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: maxReserveBytes})
 	require.EqualValues(t, largeRecordBytes, store.GetMaxRecordBytes(), "only a full disk refuses small records")
 }
+
+func TestCoveredFilesAreTrimmedForARecordThatCanFit(t *testing.T) {
+	files := vfs.NewMem()
+	store := startStore(t, Options{FS: files, FileBytes: 8 << 10})
+	entries := store.appendTrimmableEntries()
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 256 << 20, AvailBytes: 130 << 20})
+	store.SaveFloors(makeFloors(0))
+	for _, unneededBytes := range []uint64{100 << 20, 250 << 20} {
+		store.SetNeededRecordBytes(unneededBytes)
+		require.False(t, store.isShortOfSpace())
+	}
+	store.SetNeededRecordBytes(127 << 20)
+	store.waitUntil(func() bool { return store.GetTrimmedBytes() > 0 })
+	require.NoError(t, store.stop())
+	require.NotZero(t, startStore(t, Options{FS: files}).countTrimmed(entries))
+}

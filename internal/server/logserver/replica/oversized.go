@@ -38,6 +38,18 @@ func (r *Replica) SetMaxRecordBytes(maxBytes int64) {
 	})
 }
 
+func (r *Replica) handleSpaceRequest(from protocol.Address, request *protocol.RequestSpace) {
+	if from.GetNode() != 0 {
+		r.requestedBytes = max(r.requestedBytes, request.RecordBytes)
+	}
+}
+
+// TakeNeededRecordBytes returns the payload size of the largest record that waits for space, here or at the leader, or 0.
+func (r *Replica) TakeNeededRecordBytes() (byteCount uint64) {
+	byteCount, r.requestedBytes = max(r.requestedBytes, uint64(r.filler.getOversizedBytes())), 0
+	return byteCount
+}
+
 // isWaitingForSpace reports whether a segment still needs a record that did not fit.
 func (l *filler) isWaitingForSpace(id protocol.SegmentID) bool {
 	record, isRefused := l.oversized[id]

@@ -171,6 +171,7 @@ func (o *Ownership) handleOpenSegment(from protocol.Address, message *protocol.O
 		}
 		chosen, isPlaced := o.Placer.chooseWithAffinity(message.Affinity, o.Placer.filterAvoidList(message.Avoid, log.Last), recordBytes)
 		if !isPlaced {
+			o.Placer.requestSpace(recordBytes)
 			o.sendLogState(from, request, o.Placer.describeMissingPlacement(recordBytes))
 			return
 		}

@@ -130,6 +130,15 @@ func (p *Placer) filterAvoidList(avoided []cluster.NodeID, current *state.Segmen
 	})
 }
 
+// requestSpace makes the log servers trim for a record that fits on no shard, and which they therefore do not receive.
+func (p *Placer) requestSpace(recordBytes uint64) {
+	for _, id := range p.State.View.ListNodes(cluster.LogServer) {
+		if server := p.Peers.GetPeer(id); server.IsUsable(p.Now) && !server.HasSpaceFor(recordBytes) {
+			p.Sender.Send(protocol.AddressOf(id), &protocol.RequestSpace{RecordBytes: recordBytes})
+		}
+	}
+}
+
 func (p *Placer) describeMissingPlacement(recordBytes uint64) string {
 	if len(p.blockingDisks) > 0 {
 		return "checkpoints are stalled, and these disks are nearly full: " + p.FormatNodeNames(p.blockingDisks)

@@ -93,3 +93,12 @@ func TestLeaderYieldsOnlyIfItAloneLacksTheArchive(t *testing.T) {
 	h.requireCheckpoint(4)
 	require.NotEqual(t, leader.env.Self, h.waitForLeader().env.Self)
 }
+
+func TestStatusNamesTheDiskThatStopsAllSaves(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.failRequests(buckettest.Create, "packs/")
+	h.heartbeats[indexerID].Health.DiskNearlyFull = true
+	h.requestCut(1, 1)
+	h.advanceTime(2 * time.Second)
+	require.Contains(t, h.listProblems(), "all saves are refused until a checkpoint commits, because these disks are nearly full: indexer-1")
+}

@@ -30,6 +30,7 @@ func TestRecordGetsASegmentOnlyWhereItFitsOnTwoDisks(t *testing.T) {
 	h.advanceTime(liveness.DownTimeout)
 	require.Equal(t, "no shard has two usable log servers; down, stopping or full: logserver-5; "+
 		"too full for a change of 12.0 MiB: logserver-2, logserver-3, logserver-4", h.requestLogState(request).Waiting)
+	require.Contains(t, h.inboxes[protocol.AddressOf(serverB)], &protocol.RequestSpace{RecordBytes: request.RecordBytes})
 	require.Equal(t, request.Previous, h.getLastSegment().ID)
 	h.openAgent("other")
 

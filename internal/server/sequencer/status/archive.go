@@ -42,6 +42,10 @@ func (r *LeaderReporter) describeArchiveProblems() (problems []string) {
 	} else if a.GetLag() > max(checkpoints.MaxArchiveLag, 3*r.Limits.CheckpointInterval) {
 		problems = append(problems, fmt.Sprintf("a checkpoint is overdue, %s: it waits for %s", effect, a.DescribeCheckpointWait()))
 	}
+	if blocking := r.Checkpoints.ListBlockingDisks(); len(blocking) > 0 {
+		problems = append(problems,
+			"all saves are refused until a checkpoint commits, because these disks are nearly full: "+r.FormatNodeNames(blocking))
+	}
 	if unconfirmed := a.DescribeUnconfirmedHead(); unconfirmed != "" {
 		problems = append(problems, unconfirmed)
 	}

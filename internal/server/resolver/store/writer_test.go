@@ -1,0 +1,20 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/platform/disk"
+)
+
+func TestHistoryLeavesTheSpaceThatAStartNeeds(t *testing.T) {
+	opened, blocks := openWithChunks(t), encodeBlocks(1)
+	opened.queue = blocks
+	files := opened.options.FS.(*vfs.MemFS)
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 20, AvailBytes: disk.MinWorkingBytes + 1<<20})
+	require.True(t, disk.IsFullError(opened.writer.writeBlocks(blocks)))
+	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 20, AvailBytes: 15 << 20})
+	require.NoError(t, opened.writer.writeBlocks(blocks))
+}
