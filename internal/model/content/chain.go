@@ -34,7 +34,8 @@ func (s ChainSize) AddParts(parts []Part) ChainSize {
 	return s
 }
 
-func (s ChainSize) exceedsLogLimit(fileBytes int) bool {
+// ExceedsLogLimit reports whether a writer ends the chain of a file of fileBytes before it has size s.
+func (s ChainSize) ExceedsLogLimit(fileBytes int) bool {
 	return s.DeltaCount > maxLogDeltaCount || s.DeltaBytes > uint32(max(fileBytes, minLogDeltaBytes))
 }
 

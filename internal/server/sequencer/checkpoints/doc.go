@@ -46,7 +46,7 @@
 //
 //   - the rows of the trees at N − 1 and at the tagged positions;
 //   - each agent's last receipt, and the last deletion of each path, which can be the winner of a later conflict;
-//   - whole copies of the files that exist at N or at a tagged position;
+//   - whole copies of the files that exist at N, and the versions at the tagged positions, which may be deltas on each other;
 //   - the heads at N − 1 and at the tagged positions.
 //
 // Attempts then follow each other without a pause, and each job does a bounded part of the work. A redaction uses the
