@@ -46,13 +46,17 @@ func (r *CollectionRequest) Code(c *codec.Coder) {
 // RedactionRequest has a redaction without a generation. The caller has found that the tree at its Head lacks the versions.
 type RedactionRequest struct {
 	cluster.Redaction
-	Identity RequestIdentity
-	IsDryRun bool
+	// CollectedFrom, unless 0, is the first requested position, which a collection has expired.
+	// Restore points may have versions from there on that the caller could not list.
+	CollectedFrom uint64
+	Identity      RequestIdentity
+	IsDryRun      bool
 }
 
 // Code implements codec.Value.
 func (r *RedactionRequest) Code(c *codec.Coder) {
 	r.Redaction.Code(c)
+	codec.Uint(c, &r.CollectedFrom)
 	r.Identity.Code(c)
 	c.Bool(&r.IsDryRun)
 }

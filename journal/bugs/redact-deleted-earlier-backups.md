@@ -12,6 +12,11 @@ A stored retention without the list affects all positions, as it did.
 
 `gc --now` after a redaction used to have nothing to do, because the redaction had dropped every point. It now takes a new generation if collected history may remain in one.
 
+**A bug that the first fix widened.** The plan narrows the range to the versions that it finds, and it cannot find collected ones. A backup with only such a version then survived, with the secret.
+Another tester (a model) had shown that for a range whose rest was already redacted, and predicted the general case. If the requested range begins below the oldest position,
+the redaction now also purges, from that position on, the points that have not collected it. `TestRedactionOfAPartlyCollectedRange` shows it.
+That test also covers a third tester's find: the plan omitted a later edit whose change was collected. It now lists the first retained version after the range.
+
 **Rejected.**
 
 - Comparing with the redactions in the view. A collection drops a redaction, possibly before its purge or while a pin blocks that.

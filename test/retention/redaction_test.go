@@ -215,6 +215,26 @@ nothing was removed; add --force to remove the content permanently
 	require.Equal(t, "retention: none\noldest position: 7\n", f.Run("retention", "show"))
 }
 
+func TestRedactionOfAPartlyCollectedRange(t *testing.T) {
+	f, secret := startFixture(t), generateBytes(0, 48)
+	f.putFile("other", nil, 0)
+	f.Run("backup")
+	f.putFile("key", secret, 0)
+	f.Run("backup")
+	f.putFile("key", []byte("another secret"), 2)
+	f.Run("tag", "leaked")
+	f.putFile("key", []byte("another secret, edited"), 3)
+	f.putFile("other", nil, 1)
+	f.Run("redact", "key", "--from", "3", "--to", "3", "--force")
+	f.Run("gc", "--before", "5", "--force")
+	require.NotEmpty(t, f.findSecret(secret))
+
+	output := f.Run("redact", "key", "--from", "2", "--to", "3", "--force")
+	require.Contains(t, output, `keep version 4 of "key": an edit of a redacted version`)
+	require.Empty(t, f.findSecret(secret))
+	require.Regexp(t, `(?m)^1 .*backup`, f.Run("backup", "--list"))
+}
+
 func TestEmptyVersionStaysReadableAfterRedaction(t *testing.T) {
 	f := startFixture(t)
 	for index, text := range []string{"secret", "", "secret again", "clean"} {

@@ -64,7 +64,7 @@ func (r *Remover) RedactVersions(ctx context.Context, path string, options Redac
 	if plan.IsDryRun = !options.Force; plan.IsDryRun {
 		return plan.Redaction, nil
 	}
-	retention, err := r.Sequencers.StartRedaction(ctx, protocol.RedactionRequest{Redaction: plan.selected})
+	retention, err := r.Sequencers.StartRedaction(ctx, plan.makeRequest(false))
 	if err == nil {
 		plan.Outcome, err = r.waitForPurge(ctx, retention.Generation, options.AssumeStopped)
 	}
@@ -95,7 +95,7 @@ func (r *Remover) completePlan(ctx context.Context, plan *redactionPlan) error {
 		}
 	}
 	// The dry run refuses what the redaction would, before the scan of the whole tree.
-	if _, err := r.Sequencers.StartRedaction(ctx, protocol.RedactionRequest{Redaction: plan.selected, IsDryRun: true}); err != nil {
+	if _, err := r.Sequencers.StartRedaction(ctx, plan.makeRequest(true)); err != nil {
 		return err
 	}
 	return cmp.Or(plan.findTags(ctx), plan.findCurrentCopies(ctx))
@@ -106,6 +106,8 @@ type redactionPlan struct {
 	reader    *reader.Reader
 	retention cluster.Retention
 	selected  cluster.Redaction
+	// requestedFrom is the first position of selected before clipRange.
+	requestedFrom uint64
 	// hashes are those of Versions.
 	hashes map[change.Hash]bool
 }
@@ -131,7 +133,17 @@ func (r *Remover) newRedactionPlan(ctx context.Context, path string, options Red
 			"version %d of %q is current; save the file without the content, or delete it, and then redact the earlier versions", current, path)
 	}
 	selected := cluster.Redaction{Path: path, From: max(options.From, 1), Through: options.To, Head: head}
-	return &redactionPlan{reader: r.Reader, retention: retention, selected: selected, hashes: map[change.Hash]bool{}}, nil
+	return &redactionPlan{
+		reader: r.Reader, retention: retention, selected: selected, requestedFrom: selected.From, hashes: map[change.Hash]bool{},
+	}, nil
+}
+
+func (p *redactionPlan) makeRequest(isDryRun bool) protocol.RedactionRequest {
+	request := protocol.RedactionRequest{Redaction: p.selected, IsDryRun: isDryRun}
+	if p.requestedFrom < p.retention.Oldest {
+		request.CollectedFrom = p.requestedFrom
+	}
+	return request
 }
 
 func (p *redactionPlan) isSelected(position uint64) bool {
@@ -145,15 +157,25 @@ func (p *redactionPlan) addVersion(version Version, size uint64, hash change.Has
 }
 
 // findExpiredVersions adds the versions whose changes were collected, but which a retained tree has.
+// The first such version after the range counts as derived, because its base is no longer known.
 func (p *redactionPlan) findExpiredVersions(ctx context.Context) error {
-	for position := p.selected.From; position <= p.selected.Through && position < p.retention.Oldest; position++ {
+	for position := p.selected.From; position < p.retention.Oldest; position++ {
 		position = p.retention.FindTree(position)
 		entries, err := p.reader.StatFiles(ctx, position, []string{p.selected.Path})
 		if err != nil {
 			return err
 		}
-		if entry := entries[0]; p.isSelected(entry.Version) && entry.Version < p.retention.Oldest {
-			p.addVersion(Version{Path: entry.Path, Position: entry.Version}, entry.Size, entry.SHA256)
+		entry := entries[0]
+		switch version := (Version{Path: entry.Path, Position: entry.Version}); {
+		case entry.Version >= p.retention.Oldest, entry.Version == 0 && position > p.selected.Through:
+			return nil
+		case p.isSelected(entry.Version):
+			p.addVersion(version, entry.Size, entry.SHA256)
+		case entry.Version > p.selected.Through:
+			p.addRemaining(&p.Derived, version)
+			return nil
+		case position > p.selected.Through: // the file has not changed since before the range
+			return nil
 		}
 	}
 	return nil

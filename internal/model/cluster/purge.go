@@ -1,6 +1,9 @@
 package cluster
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // maxPurgeCount bounds the size of a view.
 const maxPurgeCount = 256
@@ -32,13 +35,25 @@ func (r *Retention) ListPurges() Purges {
 	return r.purges
 }
 
-// AddPurge records that the current generation purges content from the position from on. With 0, it affects every earlier checkpoint.
-func (r *Retention) AddPurge(from uint64) {
-	purges := slices.DeleteFunc(slices.Clone(r.ListPurges()), func(earlier Purge) bool { return earlier.From >= from })
-	if len(purges) == maxPurgeCount { // the merged purge affects all that either did
+// AddPurge drops the purges that added covers. Restore points are purged only when PurgeGeneration rises, as it does if added is the last.
+func (r *Retention) AddPurge(added Purge) {
+	if r.CoversPurge(added) {
+		return
+	}
+	purges := slices.DeleteFunc(slices.Clone(r.ListPurges()), func(earlier Purge) bool {
+		return earlier.From >= added.From && earlier.Generation <= added.Generation
+	})
+	purges = append(purges, added)
+	slices.SortFunc(purges, func(left, right Purge) int { return cmp.Compare(left.Generation, right.Generation) })
+	if len(purges) > maxPurgeCount { // the merged purge affects all that either did
 		purges[1].From, purges = purges[0].From, purges[1:]
 	}
-	if r.PurgeGeneration, r.purges = r.Generation, append(purges, Purge{r.Generation, from}); from == 0 {
+	if r.PurgeGeneration, r.purges = purges.GetGeneration(), purges; purges[len(purges)-1].From == 0 {
 		r.purges = nil
 	}
+}
+
+// CoversPurge reports whether the purges of r affect every checkpoint that purge does. Generation 0 has removed nothing.
+func (r *Retention) CoversPurge(purge Purge) bool {
+	return purge.Generation == 0 || r.ListPurges().AffectsCheckpoint(purge.From, purge.Generation-1)
 }

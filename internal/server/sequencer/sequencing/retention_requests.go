@@ -28,7 +28,7 @@ func (m *Machine) StartCollection(request *protocol.CollectionRequest, done func
 // StartRedaction serves protocol.StartRedaction.
 func (m *Machine) StartRedaction(request *protocol.RedactionRequest, done func(*cluster.Retention, error)) {
 	m.changeRetention(request.Identity, request.IsDryRun, done, func() (cluster.Retention, error) {
-		return m.env.State.PlanRedaction(request.Redaction)
+		return m.env.State.PlanRedaction(request.Redaction, request.CollectedFrom)
 	})
 }
 

@@ -100,7 +100,7 @@ func TestRedactionIsCommittedOnceAndDroppedWithItsVersions(t *testing.T) {
 	expected := cluster.Retention{
 		Generation: 2, Oldest: 2, Redactions: cluster.Redactions{{Path: "key", From: 2, Through: 4, Generation: 2, Head: 6}},
 	}
-	expected.AddPurge(2)
+	expected.AddPurge(cluster.Purge{Generation: 2, From: 2})
 	require.Equal(t, expected, retention)
 	require.EqualValues(t, 1, retention.GetExpiryGeneration())
 	require.Empty(t, retention.Truncate(5).Redactions)

@@ -59,8 +59,7 @@ func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.R
 	}
 	slices.Sort(tagged)
 	// A redaction's purge may have kept restore points with collected history. Only a later generation starts another purge.
-	expiryGeneration := planned.GetExpiryGeneration()
-	isPurged := expiryGeneration == 0 || planned.ListPurges().AffectsCheckpoint(0, expiryGeneration-1)
+	isPurged := planned.CoversPurge(cluster.Purge{Generation: planned.GetExpiryGeneration()})
 	needsGeneration := purgesRestorePoints && !isPurged && planned.PurgeGeneration == planned.Generation
 	if tagged = slices.Compact(tagged); oldest > max(planned.Oldest, 1) || !slices.Equal(tagged, planned.Tagged) || needsGeneration {
 		planned.Generation, planned.Oldest, planned.Tagged = planned.Generation+1, oldest, tagged
@@ -69,14 +68,19 @@ func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.R
 		})
 	}
 	if purgesRestorePoints && planned.PurgeGeneration < planned.Generation {
-		planned.AddPurge(0)
+		planned.AddPurge(cluster.Purge{Generation: planned.Generation})
 	}
 	return planned
 }
 
 // PlanRedaction returns the retention with redaction. It is the current one if that has all of its positions.
-func (s *State) PlanRedaction(redaction cluster.Redaction) (cluster.Retention, error) {
+// collectedFrom is that of protocol.RedactionRequest.
+func (s *State) PlanRedaction(redaction cluster.Redaction, collectedFrom uint64) (cluster.Retention, error) {
 	planned := s.View.Retention
+	var collected cluster.Purge
+	if collectedFrom != 0 {
+		collected = cluster.Purge{Generation: planned.GetExpiryGeneration(), From: collectedFrom}
+	}
 	switch err := change.ValidatePath(redaction.Path); {
 	case err != nil:
 		return planned, err
@@ -85,11 +89,12 @@ func (s *State) PlanRedaction(redaction cluster.Redaction) (cluster.Retention, e
 	case redaction.From == 0 || redaction.From > redaction.Through || redaction.Through > redaction.Head:
 		return planned, apierror.New(apierror.InvalidArgument, "the redaction has the positions %d to %d, expected a range within 1 to %d",
 			redaction.From, redaction.Through, redaction.Head)
-	case planned.Redactions.ContainsRange(redaction.Path, redaction.From, redaction.Through):
+	case planned.Redactions.ContainsRange(redaction.Path, redaction.From, redaction.Through) && planned.CoversPurge(collected):
 		return planned, nil
 	}
 	planned.Generation++
-	planned.AddPurge(redaction.From)
+	planned.AddPurge(cluster.Purge{Generation: planned.Generation, From: redaction.From})
+	planned.AddPurge(collected)
 	redaction.Generation = planned.Generation
 	planned.Redactions = append(slices.Clip(planned.Redactions), redaction)
 	pathBytes := 0
