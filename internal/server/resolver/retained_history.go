@@ -60,6 +60,19 @@ func (r *instance) releaseRetainedHistory() {
 	}
 }
 
+// purgeRetainedHistory discards the retained history if it has a position through expired. Unhashed changes precede the first checkpoint,
+// so a resolver that has reached the last one needs no further header.
+func (r *instance) purgeRetainedHistory(expired uint64) (isPurged bool, _ error) {
+	if retained := r.retained.Load(); retained != nil && retained.GetBase().Position >= expired {
+		return true, nil
+	} else if retained != nil && r.feed.position.Get() < r.environment.Archive.GetCheckpoint().Head.Position {
+		return false, nil
+	}
+	r.retained.Store(nil)
+	err := store.Discard(r.getRetainedOptions())
+	return err == nil, err
+}
+
 // applyRetainedHeaders gives unhashed changes the headers that were published, and returns the length of the prefix that it has verified.
 // The changes are consecutive. A segment ID is never reused, so it and the sequence identify a record in every restored history.
 func (r *instance) applyRetainedHeaders(changes []ordering.Change) (verifiedCount int) {

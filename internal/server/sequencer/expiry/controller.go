@@ -2,6 +2,7 @@
 package expiry
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -48,7 +49,7 @@ func (c *Controller) Tick() {
 		}
 		return
 	}
-	step := min(maxAge/stepDivisor, maxStep)
+	step := computeStep(maxAge)
 	c.recordAge(min(step/samplesPerStep, maxSampleInterval))
 	isIdle := c.State.Committed.CollectedGeneration == view.Retention.Generation
 	if c.findPosition(maxAge+step) > oldest && isIdle && c.Now >= c.postponedUntil {
@@ -60,6 +61,23 @@ func (c *Controller) Tick() {
 		next.Retention = c.State.PlanRetention(c.findPosition(maxAge), false)
 		_ = c.proposeView(&state.Command{Kind: state.CommandSetView, View: next}, func(error) {}) // the next tick repeats it
 	}
+}
+
+func computeStep(maxAge time.Duration) time.Duration { return min(maxAge/stepDivisor, maxStep) }
+
+// DescribeProblems names an unfinished import that keeps the retention from a collection that is due.
+func (c *Controller) DescribeProblems() []string {
+	retention := &c.State.View.Retention
+	maxAge, oldest := time.Duration(retention.MaxAgeSeconds)*time.Second, max(retention.Oldest, 1)
+	if maxAge == 0 || c.findPosition(maxAge+computeStep(maxAge)) <= oldest {
+		return nil
+	}
+	unfinished, exists := c.State.FindUnfinishedImport()
+	if !exists || unfinished.Position > oldest {
+		return nil
+	}
+	return []string{fmt.Sprintf("the retention removes nothing from position %d on, because an unfinished import needs that history; "+
+		"to finish it, run `cutlog import REPOSITORY --ref %s`", oldest, unfinished.Commit)}
 }
 
 func (c *Controller) findPosition(age time.Duration) uint64 {

@@ -82,6 +82,19 @@ func TestOnlyTheNewestImportOfEachRepositoryIsRetained(t *testing.T) {
 	require.Equal(t, []uint64{4, 8, 11}, h.startCollection(16).Tagged)
 }
 
+func TestStatusNamesTheImportThatStopsTheRetention(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.requestCut(1, 10)
+	started := protocol.ImportRecord{Commit: strings.Repeat("1", 40), State: protocol.ImportStarted, Position: 4}
+	require.NoError(t, h.submit((*Machine).PutImportTag, protocol.ControlRequest{Name: started.FormatTagName(), Position: 4}))
+	h.setMaxAge(20)
+	require.NotContains(t, h.listProblems(), "retention")
+	h.advanceTime(time.Minute)
+	require.Regexp(t, "removes nothing from position 4 on.*--ref "+started.Commit, h.listProblems())
+	require.NoError(t, h.submit((*Machine).PutImportTag, protocol.ControlRequest{Name: started.FormatRollbackTagName()}))
+	require.NotContains(t, h.listProblems(), "retention")
+}
+
 func TestRedactionIsCommittedOnceAndDroppedWithItsVersions(t *testing.T) {
 	h := newArchiveHarness(t, 1, controller.Limits{})
 	h.requestCut(1, 10)

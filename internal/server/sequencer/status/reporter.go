@@ -36,6 +36,8 @@ type LeaderReporter struct {
 	Segments    *segments.Controller
 	Reconciler  *reconcile.Controller
 	Checkpoints *checkpoints.Controller
+	// DescribeRetentionProblems returns what keeps the maximum age from being enforced.
+	DescribeRetentionProblems func() []string
 }
 
 // GetStatus describes the cluster as this sequencer sees it.
@@ -61,7 +63,7 @@ func (r *Reporter) GetStatus() *cluster.Status {
 	if status.Archive = r.GetArchiveStatus(); r.Leader != nil {
 		status.Problems = append(status.Problems, slices.Concat(r.Leader.describeDegradedSegments(), describeReducedVoters(view),
 			describeReducedResolvers(view), describeColocatedRoles(view), describeColocatedShardMembers(view), describeCriticalZones(view),
-			r.Leader.describeArchiveProblems(),
+			r.Leader.describeArchiveProblems(), r.Leader.DescribeRetentionProblems(),
 			r.Leader.describeWaitingLogs(), r.Leader.describeDrains(status.Nodes), r.Leader.describeBlockedReplacements())...)
 		r.Leader.describeAcquisitions(view, status.Groups)
 	} else if leader := r.Leadership.Leader; leader != 0 && !r.IsTakingOver {
