@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -20,6 +21,8 @@ type restorePoint struct {
 	// Kind is backup, hourly, or latest for a last checkpoint that is neither.
 	Kind      string `json:"kind"`
 	IsDamaged bool   `json:"damaged"`
+	// CheckpointNumber is a value for --restore-checkpoint.
+	CheckpointNumber uint64 `json:"checkpoint"`
 }
 
 func describeRestorePoints(list *protocol.RestorePointList) []restorePoint {
@@ -33,7 +36,7 @@ func describeRestorePoints(list *protocol.RestorePointList) []restorePoint {
 		}
 		described = append(described, restorePoint{
 			Position: point.Head.Position, Time: time.UnixMilli(int64(point.StartUnixMilliseconds)).UTC(), Kind: kind,
-			IsDamaged: list.Damage.AffectsCheckpoint(point.Number),
+			IsDamaged: list.Damage.AffectsCheckpoint(point.Number), CheckpointNumber: point.Number,
 		})
 	}
 	return described
@@ -63,7 +66,8 @@ func printArchivedRestorePoints(command *cobra.Command, address string, asJSON b
 	if err != nil {
 		return newUsageError("--archive: %v", err)
 	}
-	marker, err := archive.Store{Bucket: opened}.ReadRestorePoints(command.Context())
+	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	marker, err := archive.Store{Bucket: opened}.ReadRestorePoints(command.Context(), logger)
 	if err != nil {
 		return fmt.Errorf("read the archive: %w", err)
 	}

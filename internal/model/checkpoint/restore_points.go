@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -95,14 +96,19 @@ func (m *Marker) ListRestorable() []RestorePoint {
 	return points
 }
 
-// FindPosition returns the newest checkpoint at position among those that collections have taken the least from.
-func (m *Marker) FindPosition(position uint64) (selected Checkpoint, found bool) {
-	for _, point := range m.ListRestorable() {
-		if point.Head.Position == position && (!found || point.RetentionGeneration == selected.RetentionGeneration) {
-			selected, found = point.Checkpoint, true
+// ListByPreference is ListRestorable in the order in which a restore tries the points of one position:
+// backups first, then those that collections have taken the least from, then the newest.
+func (m *Marker) ListByPreference() []RestorePoint {
+	points := m.ListRestorable()
+	slices.SortFunc(points, func(a, b RestorePoint) int {
+		if a.IsBackup == b.IsBackup {
+			return cmp.Or(cmp.Compare(a.RetentionGeneration, b.RetentionGeneration), cmp.Compare(b.Number, a.Number))
+		} else if a.IsBackup {
+			return -1
 		}
-	}
-	return selected, found
+		return 1
+	})
+	return points
 }
 
 // PointPlan has what determines the restore points of the next checkpoint.

@@ -82,10 +82,12 @@ func TestPositionSelectsThePointBeforeACollection(t *testing.T) {
 	for _, generation := range []uint64{0, 0, 1} {
 		advanceMarker(&marker, PointPlan{IsBackup: true, Next: Checkpoint{Head: change.Head{Position: 7}, RetentionGeneration: generation}})
 	}
-	selected, _ := marker.FindPosition(7)
-	require.EqualValues(t, 2, selected.Number)
-	_, found := marker.FindPosition(6)
-	require.False(t, found)
+	advanceMarker(&marker, PointPlan{Next: Checkpoint{Head: change.Head{Position: 7}, RetentionGeneration: 1}})
+	var numbers []uint64
+	for _, point := range marker.ListByPreference() {
+		numbers = append(numbers, point.Number)
+	}
+	require.Equal(t, []uint64{2, 1, 3, 4}, numbers)
 }
 
 func TestLastIntactPointStaysWhileTheLastCheckpointIsDamaged(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -143,10 +144,21 @@ func (c *copier) copyPack(ctx context.Context, pack checkpoint.Pack, files []che
 			part := data[:min(end, uint64(len(data)))]
 			_, _ = file.digest.Write(part[min(max(file.Offset, start)-start, uint64(len(part))):]) // never fails
 			if end <= objectBytes && file.digest.Sum64() != file.Checksum {
-				return fmt.Errorf("%w: %s", ErrChecksum, key)
+				return newChecksumError(file.File)
 			}
 		}
-		if err := c.target.createObject(ctx, key, data); err != nil {
+		err := c.target.createObject(ctx, key, data)
+		if errors.Is(err, fs.ErrExist) { // an earlier copy has uploaded a corrupt part of a file, or the source is corrupt now
+			for _, file := range filesByObject[index] {
+				if err := c.source.CopyFile(ctx, file.File, io.Discard); err != nil {
+					return err
+				}
+			}
+			if err = c.target.Bucket.Delete(ctx, key); err == nil {
+				err = c.target.createObject(ctx, key, data)
+			}
+		}
+		if err != nil {
 			if IsLoss(err) {
 				return errors.New(err.Error()) // it is no loss of the source
 			}

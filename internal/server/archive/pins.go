@@ -30,8 +30,10 @@ func (s Store) CreatePin(ctx context.Context, owner string, pinned checkpoint.Ch
 	if err := s.readOrCreateRecord(ctx, formatPinKey(owner, pinned), &pinned); err != nil {
 		return err
 	}
-	marker, err := s.ReadRestorePoints(ctx)
-	if err == nil && pinned.Number < marker.RestorePoints.Horizon && !slices.Contains(marker.ListProtected(), pinned) {
+	marker, err := s.ReadNewestMarker(ctx)
+	if err == nil && marker.Number == 0 {
+		err = errNoCheckpoint
+	} else if err == nil && pinned.Number < marker.RestorePoints.Horizon && !slices.Contains(marker.ListProtected(), pinned) {
 		err = fmt.Errorf("the restore point at position %d has been dropped", pinned.Head.Position)
 	}
 	return err
