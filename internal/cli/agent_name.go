@@ -48,7 +48,7 @@ func (f *clientFlags) selectAgentName(flagValue, defaultName string) (name strin
 func fetchProxyPrincipal(config transport.ClientConfig) (auth.Principal, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), proxyAttemptTimeout)
 	defer cancel()
-	dialer, err := transport.Connect(ctx, config)
+	dialer, err := dialStartingServer(ctx, config, transport.Connect)
 	if err != nil {
 		return auth.Principal{}, err
 	}

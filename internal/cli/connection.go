@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
@@ -54,11 +55,25 @@ func connectToCluster[Connection any](
 	if err != nil {
 		return connection, err
 	}
-	connection, err = dial(ctx, config)
+	connection, err = dialStartingServer(ctx, config, dial)
 	if location, _ := locateCheckout(); errors.Is(err, client.ErrHistoryMismatch) && location != nil && !flags.verifiesOwnCheckout {
 		err = fmt.Errorf("%w\nthe checkout %s was made from another cluster; run the command outside it", err, location.Root)
 	}
 	return connection, err
+}
+
+// A server that is unavailable may be starting. It is tried for serverStartTimeout, so that a wrong address still fails soon.
+const serverStartTimeout, serverStartInterval = 5 * time.Second, 50 * time.Millisecond
+
+func dialStartingServer[Connection any](
+	ctx context.Context, config transport.ClientConfig, dial func(context.Context, transport.ClientConfig) (Connection, error),
+) (Connection, error) {
+	for deadline := time.Now().Add(serverStartTimeout); ; {
+		connection, err := dial(ctx, config)
+		if !errors.Is(err, client.ErrUnavailable) || time.Now().After(deadline) || !retry.Sleep(ctx, serverStartInterval) {
+			return connection, err
+		}
+	}
 }
 
 // adoptHistoryID runs once for a checkout of format version 1.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -81,7 +82,7 @@ func newGrepCommand() *cobra.Command {
 		} else if matchCount > 0 {
 			return nil
 		}
-		return errNoMatch
+		return explainEmptySearch(command, session, position, query)
 	})
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -91,4 +92,19 @@ func newGrepCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+// explainEmptySearch returns errNoMatch, after a message if the glob selects nothing that could match.
+func explainEmptySearch(command *cobra.Command, session *readSession, position uint64, query search.Query) error {
+	if query.Glob == "" {
+		return errNoMatch
+	}
+	anyLine := search.Query{Pattern: "^", Prefix: query.Prefix, Glob: query.Glob, FilesOnly: true}
+	for event, err := range session.SearchEvents(command.Context(), position, anyLine) {
+		if err != nil || !event.IsProgress {
+			return cmp.Or(err, errNoMatch)
+		}
+	}
+	command.PrintErrf("cutlog: --glob %q selects no file with content; a directory is 'src/**', and a list is '*.{go,py}'\n", query.Glob)
+	return errNoMatch
 }

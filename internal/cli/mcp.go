@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -20,21 +22,24 @@ func newMCPCommand() *cobra.Command {
 	agent := new(string)
 	command.Flags().StringVar(agent, "agent", "", "the agent's `name` (default $CUTLOG_AGENT, or a new name)")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		name, isDefault, err := flags.selectAgentName(*agent, defaultAgentName)
-		if err != nil {
-			return err
-		}
-		if isDefault {
-			name = appendRandomSuffix(name)
-		}
-		if err := change.ValidateAgentName(name); err != nil {
+		if err := change.ValidateAgentName(cmp.Or(*agent, os.Getenv("CUTLOG_AGENT"), defaultAgentName)); err != nil {
 			return err
 		}
 		if _, err := flags.getConfig(); err != nil {
 			return err
 		}
-		dial := func(ctx context.Context) (*client.Client, error) { return flags.dialClient(ctx, client.Config{}) }
-		if err := mcpserver.Serve(command.Context(), dial, name, command.InOrStdin(), command.OutOrStdout()); command.Context().Err() == nil {
+		dial := func(ctx context.Context) (*client.Client, string, error) {
+			name, isDefault, err := flags.selectAgentName(*agent, defaultAgentName) // it may ask a local proxy
+			if err != nil {
+				return nil, "", err
+			}
+			if isDefault {
+				name = appendRandomSuffix(name)
+			}
+			store, err := flags.dialClient(ctx, client.Config{})
+			return store, name, err
+		}
+		if err := mcpserver.Serve(command.Context(), dial, command.InOrStdin(), command.OutOrStdout()); command.Context().Err() == nil {
 			return err
 		}
 		return nil

@@ -61,6 +61,8 @@ func TestInterfaces(t *testing.T) {
 
 	t.Run("command line", func(t *testing.T) {
 		require.Equal(t, testcluster.Result{ExitCode: 1}, runGrep("three"))
+		require.Equal(t, testcluster.Result{ExitCode: 1}, runGrep("three", "--glob", "*.go"))
+		require.Contains(t, runGrep("one", "--glob", "src").Stderr, "selects no file")
 		require.Equal(t, testcluster.Result{Stdout: "src/a.go:1:one\n", Stderr: "cutlog: there are more matches than --limit 1\n"},
 			runGrep("one", "--limit", "1"))
 		require.JSONEq(t, `{"path":"src/a.go","version":1,"line":2,"text":"One two"}`, runGrep("two", "--json").Stdout)

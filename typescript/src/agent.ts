@@ -43,6 +43,8 @@ export class Agent {
   #lastTask: Promise<unknown> = Promise.resolve();
   /** The save at nextSequence while its result is unknown. No other change may take that sequence. */
   #unresolvedSave?: Save;
+  /** Why the save of the last call never appears, unless it may. */
+  #lastRefusal?: Error;
 
   readonly name: string;
   readonly epoch: number;
@@ -70,7 +72,9 @@ export class Agent {
     }
     const pacer = new RetryPacer(this.#transport, this.#route);
     const [paths, encodedFiles] = [files.map((file) => file.path), files.map(encodeOperation)];
-    let receipt = await this.#finishSave(await this.#runInOrder(() => this.#startSave(encodedFiles, options)));
+    const knownRefusal = this.#lastRefusal;
+    const first = await this.#runInOrder(() => this.#startSave(encodedFiles, options, knownRefusal));
+    let receipt = await this.#finishSave(first);
     while (options.rebase) {
       const { sequence } = receipt;
       const turn = await pacer.waitForTurn(receipt);
@@ -106,13 +110,31 @@ export class Agent {
     return result;
   }
 
-  async #startSave(encodedFiles: string[], { message, requiresPrevious, wait = "outcome" }: SaveOptions) {
-    const body = encodeChange(this.epoch, encodedFiles, message, requiresPrevious);
+  /** Throws unless the change may be sent. Its caller could not know of a refusal other than knownRefusal. */
+  async #resolvePreviousSave(requiresPrevious?: boolean, knownRefusal?: Error): Promise<void> {
+    const cause = "this change was not sent, because of the previous one";
     if (this.#unresolvedSave) {
       await this.#sendChange(this.#unresolvedSave).catch((error: Error) => {
-        throw new CutlogError("unavailable", `this change was not sent, because of the previous one: ${error.message}`);
+        throw new CutlogError("unavailable", `${cause}: ${error.message}`);
       });
     }
+    const refusal = this.#lastRefusal;
+    if (requiresPrevious && refusal && refusal !== knownRefusal) {
+      throw new CutlogError(refusal instanceof CutlogError ? refusal.code : "invalid_argument", cause);
+    }
+  }
+
+  async #startSave(encodedFiles: string[], options: SaveOptions, knownRefusal?: Error) {
+    const { message, requiresPrevious, wait = "outcome" } = options;
+    let body: Buffer;
+    try {
+      body = encodeChange(this.epoch, encodedFiles, message, requiresPrevious);
+      await this.#resolvePreviousSave(requiresPrevious, knownRefusal);
+    } catch (error) {
+      this.#lastRefusal = error as Error;
+      throw error;
+    }
+    this.#lastRefusal = undefined;
     const sequence = this.#nextSequence;
     const path = `${this.#route}/changes/${sequence}`;
     const save: Save = { sequence, request: { method: "PUT", path, query: { wait }, body } };
@@ -127,7 +149,10 @@ export class Agent {
     try {
       save.result = await this.#transport.fetchJSON<Receipt>(save.request);
     } catch (error) {
-      const isFinal = hasCode(error, "sequence_expired", ...FINAL_CODES) && !(error instanceof ProxyLimitError);
+      const isFinal =
+        (hasCode(error, "sequence_expired", ...FINAL_CODES) && !(error instanceof ProxyLimitError)) ||
+        // The rights of a token never change, but a local proxy's token does.
+        (hasCode(error, "permission_denied") && !this.#transport.servers.some((server) => server.isLocalProxy));
       if (!(error instanceof CutlogError) || (save.request.mayHaveArrived && !isFinal)) {
         throw this.#createUnknownOutcomeError(save, error);
       }
@@ -135,6 +160,7 @@ export class Agent {
     }
     this.#unresolvedSave = save.request.body = undefined;
     if (!(save.result instanceof CutlogError) || save.result.code === "sequence_expired") this.#nextSequence++;
+    else this.#lastRefusal = save.result;
   }
 
   #createUnknownOutcomeError(save: Save, cause: unknown): UnknownOutcomeError {
@@ -196,6 +222,9 @@ export class Agent {
       const knownPaths = new Set(paths);
       const unreadPath = [...edited.keys()].find((path) => !knownPaths.has(path));
       if (unreadPath !== undefined) throw new TypeError(`edit returned "${unreadPath}", which is not in paths`);
+      const [undefinedPath] = [...edited].find(([, content]) => content === undefined) ?? [];
+      if (undefinedPath)
+        throw new TypeError(`edit returned undefined for "${undefinedPath}", expected content or null`);
       const operations = [...knownPaths].map((path) => buildEditOperation(path, files.get(path), edited.get(path)));
       const receipt = await this.save(operations, { message });
       const nextTurn = await pacer.waitForTurn(receipt);

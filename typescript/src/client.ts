@@ -6,7 +6,7 @@ import { CutlogError, hasCode } from "./errors.js";
 import { fetchFile } from "./files.js";
 import type * as model from "./model.js";
 import { Server } from "./server.js";
-import { type ErrorFields, type Query, type Request, Transport } from "./transport.js";
+import { type ErrorFields, MAX_SERVER_WAIT_MS, type Query, type Request, Transport } from "./transport.js";
 
 const DEFAULT_SERVER = "http://127.0.0.1:7420";
 // A tag write with this sequence is never executed, and its error has the current one.
@@ -124,8 +124,7 @@ export class Client {
     return (await this.#getJSON<{ files: model.Operation[] }>(path)).files;
   }
 
-  async #readAgentPages(pattern: string, request: Request): Promise<model.AgentSummary[]> {
-    let { agents, nextCursor } = await this.#transport.fetchJSON<AgentPage>(request);
+  async #readAgentPages(pattern: string, { agents, nextCursor }: AgentPage): Promise<model.AgentSummary[]> {
     while (nextCursor) {
       const page = await this.#getJSON<AgentPage>("/v1/agents", { pattern, cursor: nextCursor });
       agents.push(...page.agents);
@@ -135,17 +134,23 @@ export class Client {
   }
 
   /** Returns the agents that match a name or a glob and have saved, in the order of their first opens. */
-  listAgents(pattern = "*"): Promise<model.AgentSummary[]> {
-    return this.#readAgentPages(pattern, { path: "/v1/agents", query: { pattern } });
+  async listAgents(pattern = "*"): Promise<model.AgentSummary[]> {
+    return this.#readAgentPages(pattern, await this.#getJSON("/v1/agents", { pattern }));
   }
 
   /** Fences the agents that match, refuses their opens with `agent_suspended`, and returns their last sequences. */
   async suspendAgents(pattern: string): Promise<model.AgentSummary[]> {
-    return this.#readAgentPages(pattern, { method: "POST", path: `${formatAgentRoute(pattern)}/suspend` });
+    const request: Request = {
+      method: "POST",
+      path: `${formatAgentRoute(pattern)}/suspend`,
+      pollMs: MAX_SERVER_WAIT_MS,
+    };
+    return this.#readAgentPages(pattern, await this.#sendWrite(request, `the suspension of ${pattern}`));
   }
 
   async resumeAgents(pattern: string): Promise<void> {
-    await this.#transport.fetchJSON({ method: "POST", path: `${formatAgentRoute(pattern)}/resume` });
+    const request: Request = { method: "POST", path: `${formatAgentRoute(pattern)}/resume` };
+    await this.#sendWrite(request, `the resumption of ${pattern}`);
   }
 
   async getHistoryId(): Promise<string> {
@@ -234,25 +239,32 @@ export class Client {
     return new Map(tags.map(({ name, position }) => [name, position]));
   }
 
-  /** All attempts have one request_id, so one that a paused gateway executes late changes nothing. */
   async #writeTag(method: "PUT" | "DELETE", name: string, body?: Buffer): Promise<void> {
+    await this.#sendWrite({ method, path: `/v1/tags/${quoteText(name)}`, body }, `the write of tag ${name}`);
+  }
+
+  /** All attempts have one request_id, so one that a paused gateway executes late changes nothing. */
+  async #sendWrite<T>(write: Request, description: string): Promise<T> {
     const [deadline, requestId] = [this.#transport.getDeadline(), randomUUID()];
     await this.getHistoryId(); // a restored cluster refuses a write without it
     for (let sequence: string | number = REFUSED_TAG_SEQUENCE; ;) {
       const query = { request_id: requestId, sequence };
-      const request: Request = { method, path: `/v1/tags/${quoteText(name)}`, query, body };
+      const request: Request = {
+        ...write,
+        query,
+        pollMs: sequence === REFUSED_TAG_SEQUENCE ? undefined : write.pollMs,
+      };
       try {
-        await this.#transport.fetchJSON(request, deadline);
-        return;
+        return await this.#transport.fetchJSON<T>(request, deadline);
       } catch (error) {
         // Only these responses are also the result of every earlier attempt.
         const isFinal = hasCode(error, "not_found", "invalid_argument", "limit_exceeded", "permission_denied");
         if (!(error instanceof CutlogError) || isFinal) throw error;
         if (request.mayHaveArrived && sequence !== REFUSED_TAG_SEQUENCE) {
-          throw new CutlogError("unavailable", `tag ${name} may have changed: ${error.message}`);
+          throw new CutlogError("unavailable", `${description} may have taken effect: ${error.message}`);
         }
         if (error.code !== "sequence_gap") throw error;
-        if (performance.now() >= deadline) throw new CutlogError("unavailable", `the write of tag ${name} timed out`);
+        if (performance.now() >= deadline) throw new CutlogError("unavailable", `${description} timed out`);
         sequence = error.details.nextSequence ?? 0;
       }
     }

@@ -7,11 +7,15 @@ const BASE64_SUFFIX = "_base64";
 const ESCAPED_BYTE = /([\udc80-\udcff])/u;
 const LONE_SURROGATE = /\p{Surrogate}/u;
 
+function checkCharacters(text: string): string {
+  if (LONE_SURROGATE.test(text)) throw new TypeError("the text has half of a surrogate pair, which is no character");
+  return text;
+}
+
 function encodeText(text: string): Buffer {
   const parts = text.split(ESCAPED_BYTE).map((part, index) => {
     if (index % 2 === 1) return Buffer.of(part.charCodeAt(0) - 0xdc00);
-    if (LONE_SURROGATE.test(part)) throw new TypeError("the text has half of a surrogate pair, which is no character");
-    return Buffer.from(part);
+    return Buffer.from(checkCharacters(part));
   });
   return Buffer.concat(parts);
 }
@@ -54,7 +58,8 @@ export function encodeOperation(operation: Operation): string {
   const fields = { op: operation.op, base_version: operation.baseVersion, base_sequence: operation.baseSequence };
   const path = encodeField("path", operation.path);
   if (operation.op !== "put") return encodeObject(fields, path);
-  return encodeObject({ ...fields, mode: operation.mode }, path, encodeField("content", operation.content));
+  const content = typeof operation.content === "string" ? checkCharacters(operation.content) : operation.content;
+  return encodeObject({ ...fields, mode: operation.mode }, path, encodeField("content", content));
 }
 
 export function encodeChange(epoch: number, files: Iterable<string>, message = "", requiresPrevious = false): Buffer {

@@ -35,6 +35,10 @@ export class Server {
     };
   }
 
+  get isLocalProxy(): boolean {
+    return this.#options.socketPath !== undefined;
+  }
+
   hasIdleConnection(): boolean {
     return Object.keys(this.#options.agent.freeSockets).length > 0;
   }

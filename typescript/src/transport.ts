@@ -13,9 +13,12 @@ const FIRST_ATTEMPT_MS = 300;
 const FIRST_ATTEMPT_MS_PER_BYTE = 1e-4;
 const MAX_BACKOFF_MS = 500;
 // The longest wait that one request asks of a gateway; a longer one is made of several.
-const MAX_SERVER_WAIT_MS = 10_000;
+export const MAX_SERVER_WAIT_MS = 10_000;
 // This also covers the silence between two lines of an idle follow.
 const RESPONSE_GRACE_MS = 3000;
+
+// These responses depend on the time and the gateway, so they say nothing of an attempt that a reverse proxy has hidden.
+const TRANSIENT_CODES: ErrorCode[] = ["unauthenticated", "overloaded"];
 
 export type Query = Record<string, string | number | boolean | undefined>;
 
@@ -47,6 +50,12 @@ function isDenial(error: CutlogError): boolean {
   return hasCode(error, "history_mismatch", "unauthenticated") || error instanceof ProxyLimitError;
 }
 
+/** Reports whether the gateway's peer is a reverse proxy, which may have repeated a PUT, or a NAT. */
+function isRelayed({ headers, socket }: IncomingMessage): boolean {
+  const peer = headers["cutlog-peer"] as string | undefined;
+  return peer !== undefined && peer.replace(/[[\]]/g, "") !== `${socket.localAddress}:${socket.localPort}`;
+}
+
 function createError({ code, message, ...details }: ErrorFields): CutlogError {
   return new CutlogError(code, message, details);
 }
@@ -62,7 +71,11 @@ function convertFailure(server: Server, error: unknown): CutlogError {
 
 function formatTarget({ path, query }: Request, waitMs: number): string {
   const entries = Object.entries({ ...query, timeout: `${Math.ceil(waitMs)}ms` });
-  const present = entries.filter(([, value]) => value !== undefined);
+  const present = entries.filter(([, value]) => value !== undefined && value !== null);
+  for (const [name, value] of present) {
+    if (typeof value !== "object" && typeof value !== "function") continue;
+    throw new TypeError(`${name} has the type ${typeof value}, expected a string, a number or a boolean`);
+  }
   return `${path}?${present.map(([name, value]) => `${name}=${quoteText(String(value))}`).join("&")}`;
 }
 
@@ -105,9 +118,11 @@ export class Transport {
     for (const name of ["cutlog-position", "cutlog-version"]) this.#observePosition(Number(headers[name]));
     const isFromGateway = echoedId !== undefined || historyId !== undefined;
     if (isFromGateway && (statusCode === 200 || (statusCode === 206 && request.rangeStart))) return;
+    const mayBeRepeated = isRelayed(response);
     const body = await buffer(response);
     if (isFromGateway || statusCode === 429) {
       const { error } = this.#parseJSON<{ error?: ErrorFields }>(body);
+      request.mayHaveArrived ||= mayBeRepeated && TRANSIENT_CODES.some((code) => code === error?.code);
       if (error?.code && (statusCode < 500 || error.code === "unavailable")) throw createError(error);
     }
     if (statusCode === 413) throw new ProxyLimitError("limit_exceeded", "raise the proxy's limit for request bodies");

@@ -2,8 +2,12 @@
 
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { Client, type Content, type Operation } from "../src/index.js";
+import { Server } from "../src/server.js";
 
 const client = new Client({ timeoutMs: 120_000 });
 
@@ -99,4 +103,65 @@ test("bad options and credentials name their cause", async () => {
   const distrustfulClient = new Client();
   process.env.CUTLOG_CA_FILE = caFile;
   await assert.rejects(distrustfulClient.getHead(), /check caFile/);
+});
+
+test("a queued save that requires a refused one is refused", async () => {
+  const name = randomUUID();
+  const agent = await client.openAgent(name);
+  const paths = [`${name}/1`, "../refused", `${name}/3`, `${name}/4`];
+  const results = await Promise.allSettled(
+    paths.map((path) => agent.save([createFile(path)], { requiresPrevious: true })),
+  );
+  assert.deepEqual(
+    results.map((result) => ("value" in result ? result.value.status : result.reason.code)),
+    ["applied", "invalid_argument", "invalid_argument", "invalid_argument"],
+  );
+  const later = await agent.save([createFile(`${name}/2`)], { requiresPrevious: true });
+  assert.deepEqual([later.sequence, later.status], [2, "applied"]);
+});
+
+test("a value of the wrong type is refused, and null is an absent filter", async () => {
+  const name = randomUUID();
+  const agent = await client.openAgent(name);
+  await assert.rejects(agent.save([createFile(name, "\u{1f4a9}".slice(1))]), /half of a surrogate pair/);
+  await assert.rejects(
+    agent.update(name, () => undefined as never),
+    TypeError,
+  );
+  await agent.save([createFile(name)]);
+  const changes = await collectItems(client.listHistory({ agent: name, path: null as never }));
+  assert.equal(changes.length, 1);
+  await assert.rejects(collectItems(client.listFiles({ prefix: [name, name] as never })), TypeError);
+});
+
+test("a late attempt of a resumption does not lift a later suspension", async (context) => {
+  const name = randomUUID();
+  const startRequest = context.mock.method(Server.prototype, "startRequest");
+  await client.resumeAgents(name);
+  const lastAttempt = startRequest.mock.calls.at(-1);
+  assert.ok(lastAttempt);
+  await client.suspendAgents(name);
+  const { response } = (lastAttempt.this as Server).startRequest(...lastAttempt.arguments);
+  assert.equal((await response).resume().statusCode, 200);
+  await assert.rejects(client.openAgent(name), { code: "agent_suspended" });
+});
+
+test("a refusal of the token is final only without a reverse proxy", async (context) => {
+  let isRelayed = false;
+  const gateway = createServer((request, response) => {
+    const { remoteAddress, remotePort } = request.socket;
+    const isSave = request.method === "PUT";
+    response.writeHead(isSave ? 401 : 200, {
+      "cutlog-history": "h",
+      "cutlog-peer": `${remoteAddress}:${isRelayed ? 1 : remotePort}`,
+    });
+    response.end(isSave ? '{"error":{"code":"unauthenticated","message":""}}' : '{"epoch":1,"next_sequence":1}');
+  });
+  await once(gateway.listen(0, "127.0.0.1"), "listening");
+  context.after(() => gateway.close().closeAllConnections());
+  const servers = `http://127.0.0.1:${(gateway.address() as AddressInfo).port}`;
+  const agent = await new Client({ servers, timeoutMs: 120_000 }).openAgent("a");
+  await assert.rejects(agent.save([createFile("a")]), { code: "unauthenticated" });
+  isRelayed = true;
+  await assert.rejects(agent.save([createFile("a")]), { name: "UnknownOutcomeError" });
 });

@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/auth"
 )
 
 // maxPooledRecordBytes keeps the buffer of a rare large change out of the pool.
@@ -98,7 +99,8 @@ func (p *Pending) encodeRequest(r *Request, scope protocol.Scope) error {
 		return err
 	}
 	// Only the nodes' clocks decide when the saver's own token expires.
-	denial := cmp.Or(scope.CheckExpiry(), scope.CheckPaths(header), p.saver.config.Dialer.GetPrincipal().Scope.CheckPaths(header))
+	checkOwnScope := func(own auth.Principal) error { return own.Scope.CheckPaths(header) }
+	denial := cmp.Or(scope.CheckExpiry(), scope.CheckPaths(header), p.saver.config.Dialer.CheckRights(checkOwnScope))
 	if err := cmp.Or(denial, header.CheckDirectoryCount(), r.validateForGit()); err != nil {
 		call.NewChangeError = apierror.From(err)
 	}

@@ -61,6 +61,8 @@ type Saver struct {
 	sender  batchSender
 	timer   *time.Timer
 	tickAt  time.Duration
+	// fencedLogs has the *writer.Log of each running fenceLog.
+	fencedLogs sync.Map
 }
 
 // gatewaySender sends responses on the connections that their requests came from.
@@ -154,6 +156,9 @@ func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Messag
 	s.step(func(now time.Duration) {
 		for _, message := range messages {
 			s.sender.observeMessage(from, message)
+			if refusal, isRefusal := message.(*protocol.RefuseAppend); isRefusal && refusal.Reason == protocol.RefusedInvalid {
+				s.fenceIfForbidden(refusal.Segment)
+			}
 			s.machine.Step(now, from, message)
 		}
 	})
@@ -161,7 +166,7 @@ func (s *Saver) HandleMessages(from protocol.Address, messages []protocol.Messag
 
 // HandleDisconnect implements transport.Handler.
 func (s *Saver) HandleDisconnect(peer protocol.Address) {
-	err := s.config.Dialer.CheckWrite("")
+	err := s.config.Dialer.CheckDenial()
 	s.step(func(now time.Duration) {
 		if s.machine.HandleDisconnect(now, peer); s.config.Dialer.IsTemporaryDenial(err) {
 			s.machine.Interrupt(now, err)

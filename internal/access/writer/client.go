@@ -127,6 +127,15 @@ func (c *Client) ListLogs() []*Log {
 	return logs
 }
 
+// FindUnacknowledgedRecord returns the log that appends to segment, and its oldest unacknowledged record. Both are nil if there is none.
+func (c *Client) FindUnacknowledgedRecord(segment protocol.SegmentID) (*Log, *protocol.Record) {
+	log := c.logsBySegment[segment]
+	if log == nil || log.records.durable == log.records.getLast() {
+		return nil, nil
+	}
+	return log, &log.records.getEntry(log.records.durable + 1).message.Record
+}
+
 // CountLogs returns the number of logs that are not retired.
 func (c *Client) CountLogs() int { return len(c.logsByWriter) }
 

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -52,7 +51,9 @@ func newClientDialer(config ClientConfig) (*Dialer, error) {
 	dialer := NewDialer(nil, 0, tlsConfig)
 	dialer.gateways, dialer.token, dialer.proxies, dialer.http.DialContext = gateways, config.Token, proxies, proxies.dialContext
 	if dialer.token != "" {
-		dialer.principal, err = auth.ParseToken(dialer.token)
+		var principal auth.Principal
+		principal, err = auth.ParseToken(dialer.token)
+		dialer.principal.Store(&principal)
 	}
 	return dialer, err
 }
@@ -74,18 +75,10 @@ func Connect(ctx context.Context, config ClientConfig) (*Dialer, error) {
 	// Clients that start together have the same list.
 	// If two gateways are late, all probably are, and a third handshake would only add to that.
 	first := rand.IntN(len(dialer.gateways))
-	var proxyPrincipal atomic.Value
 	view, offset, err := raceAddresses(ctx, len(dialer.gateways), gatewayRaceDelay, connectTimeout,
 		func(ctx context.Context, offset int) (*cluster.View, error) {
-			response, err := dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config)
-			if err == nil {
-				proxyPrincipal.Store(response.Header.Get(principalHeader))
-			}
-			return decodeView(response, err)
+			return decodeView(dialer.requestFirstView(ctx, dialer.gateways[(first+offset)%len(dialer.gateways)], config))
 		})
-	if err == nil && dialer.UsesLocalProxy() {
-		err = json.Unmarshal([]byte(proxyPrincipal.Load().(string)), &dialer.principal)
-	}
 	if err != nil {
 		dialer.Close()
 		cause := apierror.From(err)

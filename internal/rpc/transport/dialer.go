@@ -62,7 +62,7 @@ type Dialer struct {
 	self         cluster.NodeID // 0 for a client
 	tlsConfig    *tls.Config    // nil in a cluster without credentials
 	token        string
-	principal    auth.Principal
+	principal    atomic.Pointer[auth.Principal]
 	http         *http.Transport
 	seenPosition atomic.Uint64
 	*movedPorts
@@ -101,11 +101,12 @@ type Dialer struct {
 // streams as a client's, and respond on the same connection.
 func NewDialer(views *cluster.ViewHolder, self cluster.NodeID, tlsConfig *tls.Config) *Dialer {
 	lifetime, stop := context.WithCancel(context.Background())
-	return &Dialer{
+	d := &Dialer{
 		Views: views, self: self, tlsConfig: tlsConfig, lifetime: lifetime, stop: stop,
-		principal: auth.Principal{Access: auth.Node}, movedPorts: new(movedPorts),
-		http: newHTTPTransport(tlsConfig),
+		movedPorts: new(movedPorts), http: newHTTPTransport(tlsConfig),
 	}
+	d.principal.Store(&auth.Principal{Access: auth.Node})
+	return d
 }
 
 func newHTTPTransport(tlsConfig *tls.Config) *http.Transport {
@@ -151,15 +152,23 @@ func (d *Dialer) RefreshView() { wakeup.Notify(d.refreshRequest) }
 
 // CheckWrite returns the error that the nodes would give this dialer's token for
 // a write as agent. A node closes a stream without a reason, so a writer calls
-// this before it opens a log, and after a disconnect, to see a revocation.
+// this before it opens a log or saves.
 func (d *Dialer) CheckWrite(agent string) error {
+	if err := d.CheckDenial(); err != nil {
+		return err
+	}
+	return d.CheckRights(func(principal auth.Principal) error { return principal.CheckWrite(agent) })
+}
+
+// CheckDenial returns the cluster's refusal of the dialer's token or history. It never blocks.
+func (d *Dialer) CheckDenial() error {
 	if denial := d.denial.Load(); denial != nil {
 		if d.IsTemporaryDenial(denial) {
 			d.RefreshView()
 		}
 		return denial
 	}
-	return d.principal.CheckWrite(agent)
+	return nil
 }
 
 // getHistoryMismatch returns the gateways' refusal while neither they nor any node have the client's history, or else nil.
@@ -301,7 +310,7 @@ func (d *Dialer) roundTrip(request *http.Request) (*http.Response, error) {
 		d.recordFailure(request, err)
 		return nil, fmt.Errorf("request to %s: %w", request.URL.Host, err)
 	}
-	if response.StatusCode/100 != 2 {
+	if d.adoptProxyPrincipal(response); response.StatusCode/100 != 2 {
 		if err = d.readFailure(response); response.Header.Get(TargetHeader) != "" {
 			err = misdirectedError{err}
 		}

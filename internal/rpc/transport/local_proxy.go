@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -24,7 +25,7 @@ const (
 	socketNetwork = "unix"
 	// SocketPrefix precedes the path of a socket.
 	SocketPrefix = socketNetwork + ":"
-	// principalHeader, in the response at ViewPath, has the rights of the proxy's token, which its clients act with.
+	// principalHeader, in the responses at ViewPath and to a tunnel, has the rights of the proxy's token, which its clients act with.
 	principalHeader = "Cutlog-Principal"
 )
 
@@ -80,7 +81,23 @@ func (c ClientConfig) UsesLocalProxy() bool {
 func (d *Dialer) UsesLocalProxy() bool { return d.tlsConfig == nil && len(d.proxies) > 0 }
 
 // GetPrincipal returns the rights that the dialer's token claims. The nodes verify them.
-func (d *Dialer) GetPrincipal() auth.Principal { return d.principal }
+func (d *Dialer) GetPrincipal() auth.Principal { return *d.principal.Load() }
+
+func (d *Dialer) adoptProxyPrincipal(response *http.Response) {
+	var principal auth.Principal
+	if d.UsesLocalProxy() && json.Unmarshal([]byte(response.Header.Get(principalHeader)), &principal) == nil {
+		d.principal.Store(&principal)
+	}
+}
+
+// CheckRights applies check to the dialer's rights. Before it refuses, it asks a local proxy, whose token may have changed.
+func (d *Dialer) CheckRights(check func(auth.Principal) error) error {
+	if err := check(d.GetPrincipal()); err == nil || !d.UsesLocalProxy() {
+		return err
+	}
+	_ = d.fetchViewFromGateways(d.lifetime) // if the proxy is down, its last rights stand
+	return check(d.GetPrincipal())
+}
 
 // IsDenied reports whether the cluster has refused the dialer's token or its history.
 func (d *Dialer) IsDenied() bool { return d.denial.Load() != nil }
@@ -91,21 +108,32 @@ func (d *Dialer) FetchView(ctx context.Context) error {
 	return err
 }
 
-// SetPrincipalHeader is for a local proxy's response at ViewPath.
+// ConfirmHistory is FetchView, and then asks the gateways. It fails only if the cluster refuses the token or the history.
+func (d *Dialer) ConfirmHistory(ctx context.Context) error {
+	if d.FetchView(ctx) != nil && !d.IsDenied() {
+		if err := d.fetchViewFromGateways(ctx); errors.Is(err, apierror.HistoryMismatch) {
+			d.denial.CompareAndSwap(nil, apierror.From(err))
+		}
+	}
+	return d.CheckDenial()
+}
+
+// SetPrincipalHeader is for a local proxy's responses.
 func (d *Dialer) SetPrincipalHeader(header http.Header) {
-	encoded, _ := json.Marshal(d.principal) // it always encodes
+	encoded, _ := json.Marshal(d.GetPrincipal()) // it always encodes
 	header.Set(principalHeader, string(encoded))
 }
 
 // NewClientRelay returns the handler with which a local proxy forwards a request with its own token:
 // one for TunnelPattern to that node, and any other to a gateway.
 func (d *Dialer) NewClientRelay(logger *slog.Logger) func(http.ResponseWriter, *http.Request) error {
-	relay := &Relay{d, d.http, slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	relay := &Relay{d, d.http, slog.NewLogLogger(logger.Handler(), slog.LevelDebug), true}
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		forwarded, target, err := d.newRelayedRequest(request)
 		if err != nil {
 			return err
 		}
+		d.SetPrincipalHeader(writer.Header())
 		request = request.Clone(request.Context())
 		request.Host, request.URL.Path, request.URL.RawPath = forwarded.Host, forwarded.URL.Path, forwarded.URL.RawPath
 		request.Header["Authorization"] = forwarded.Header["Authorization"]

@@ -17,6 +17,8 @@ type Relay struct {
 	dialer   *Dialer
 	http     *http.Transport
 	errorLog *log.Logger
+	// usesOwnToken is for a local proxy, whose client is not concerned by a refusal of that token.
+	usesOwnToken bool
 }
 
 // NewRelay returns a Relay with its own connections.
@@ -26,7 +28,7 @@ func (d *Dialer) NewRelay(logger *slog.Logger) *Relay {
 		anonymousTLS = d.tlsConfig.Clone()
 		anonymousTLS.Certificates = nil
 	}
-	return &Relay{d, newHTTPTransport(anonymousTLS), slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+	return &Relay{d, newHTTPTransport(anonymousTLS), slog.NewLogLogger(logger.Handler(), slog.LevelDebug), false}
 }
 
 // ForwardRequest serves request from target. A header of the target's response replaces the one that writer has.
@@ -43,6 +45,9 @@ func (r *Relay) ForwardRequest(writer http.ResponseWriter, request *http.Request
 		},
 		Transport: r.http, FlushInterval: -1, ErrorLog: r.errorLog,
 		ModifyResponse: func(response *http.Response) error {
+			if r.usesOwnToken && response.StatusCode == http.StatusUnauthorized {
+				return r.dialer.readFailure(response)
+			}
 			for name := range response.Header {
 				writer.Header().Del(name)
 			}

@@ -110,7 +110,7 @@ func (d *Dialer) upgradeConnection(connection net.Conn, request *http.Request) (
 	if err != nil {
 		return stream{}, err
 	}
-	if response.StatusCode != http.StatusSwitchingProtocols {
+	if d.adoptProxyPrincipal(response); response.StatusCode != http.StatusSwitchingProtocols {
 		d.recordOutboundRefusal(request, response)
 		err := d.readFailure(response)
 		if response.StatusCode == http.StatusBadRequest { // how a node of version 1 refuses StreamProtocol

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"strconv"
 
 	"github.com/civet-labs/cutlog/internal/model/agents"
@@ -26,18 +27,19 @@ func (c *call) sendAgentPage(pattern agents.Pattern, cursor uint32) error {
 	})
 }
 
-// parseAgentPattern returns the pattern in the path of a request without a body.
-func (c *call) parseAgentPattern() (agents.Pattern, error) {
+// parseAgentPattern returns the pattern in the path of a write without a body, and the context with the write's identity.
+func (c *call) parseAgentPattern() (context.Context, agents.Pattern, error) {
 	pattern := agents.Pattern(c.request.PathValue("pattern"))
-	return pattern, cmp.Or(pattern.Validate(), node.RefuseBody(c.request))
+	ctx, err := c.identifyWrite(0)
+	return ctx, pattern, cmp.Or(pattern.Validate(), node.RefuseBody(c.request), err)
 }
 
 func (c *call) serveSuspension() error {
-	pattern, err := c.parseAgentPattern()
+	ctx, pattern, err := c.parseAgentPattern()
 	if err != nil {
 		return err
 	}
-	if err := c.reader.StopAgents(c.queryContext, pattern); err != nil {
+	if err := c.reader.StopAgents(ctx, pattern); err != nil {
 		return err
 	}
 	if err := c.sendAgentPage(pattern, 0); err != nil {
@@ -47,11 +49,11 @@ func (c *call) serveSuspension() error {
 }
 
 func (c *call) serveResumption() error {
-	pattern, err := c.parseAgentPattern()
+	ctx, pattern, err := c.parseAgentPattern()
 	if err != nil {
 		return err
 	}
-	if err := c.reader.ResumeAgents(c.queryContext, pattern); err != nil {
+	if err := c.reader.ResumeAgents(ctx, pattern); err != nil {
 		return err
 	}
 	return node.WriteJSON(c.writer, struct{}{})

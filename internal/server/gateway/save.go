@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -123,7 +124,8 @@ func (s *saveService) runSave(writer http.ResponseWriter, request *http.Request)
 	}
 	defer body.release()
 	pending, err := s.encodeSave(request.Context(), target, body)
-	if body.releaseData(); err != nil {
+	body.releaseData()
+	if err = cmp.Or(err, request.Context().Err()); err != nil { // the token may have ended during the upload
 		return receipt, err
 	}
 	// Only the record remains, which is compressed.

@@ -247,13 +247,14 @@ func (s *stream) hasStarted() bool { return s.waitForWrite() != nil || s.body.ha
 // lineStream writes a JSON Lines response.
 type lineStream struct {
 	*stream
-	encoder *json.Encoder
+	encoder    *json.Encoder
+	maskDenial func(error) error
 }
 
 func (c *call) newLineStream() lineStream {
 	output := c.newStream("application/x-ndjson")
 	c.writer.Header().Set("X-Accel-Buffering", "no") // by default, nginx forwards only full buffers
-	return lineStream{output, json.NewEncoder(output)}
+	return lineStream{output, json.NewEncoder(output), c.maskDenial}
 }
 
 func (s lineStream) writeProgress(position uint64) error {
@@ -269,7 +270,7 @@ func (s lineStream) finish(err error) error {
 	}
 	var lastLine any = map[string]bool{"end": true}
 	if err != nil {
-		lastLine = map[string]*apierror.Error{"error": apierror.From(err)}
+		lastLine = map[string]*apierror.Error{"error": apierror.From(s.maskDenial(err))}
 	}
 	s.writeLastLine(lastLine)
 	return nil

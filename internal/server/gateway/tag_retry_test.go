@@ -40,3 +40,18 @@ func TestLateAttemptOfATagWriteHasNoEffect(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendRequest(t, "DELETE", deletion, "").status)
 	require.JSONEq(t, `{"tags":[{"name":"b","position":1}]}`, f.getOK(t, "/v1/tags").body)
 }
+
+func TestLateAttemptOfASuspensionOrResumptionHasNoEffect(t *testing.T) {
+	t.Parallel()
+	f := startReadFixture(t)
+	sendAttempt := func(action string, id int) {
+		require.Equal(t, http.StatusOK, f.sendRequest(t, "POST", fmt.Sprintf("/v1/agents/late/%s?request_id=%d", action, id), "").status)
+	}
+	sendAttempt("resume", 1)
+	sendAttempt("suspend", 2)
+	sendAttempt("resume", 1)
+	require.Equal(t, http.StatusForbidden, f.sendRequest(t, "POST", "/v1/agents/late/open", "").status)
+	sendAttempt("resume", 3)
+	sendAttempt("suspend", 2)
+	require.Equal(t, http.StatusOK, f.sendRequest(t, "POST", "/v1/agents/late/open", "").status)
+}

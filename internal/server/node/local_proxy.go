@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -26,7 +27,7 @@ const proxySpoolBytes = 4 << 30
 func NewProxyEnvironment(dialer *transport.Dialer, logger *slog.Logger, metrics prometheus.Registerer) *Environment {
 	e := &Environment{
 		DataDirectory: os.TempDir(), MaxSpoolBytes: proxySpoolBytes, Logger: logger, Metrics: metrics,
-		Views: dialer.Views, Dialer: dialer, ClientDialer: dialer, startTime: time.Now(), mux: http.NewServeMux(),
+		Views: dialer.Views, Dialer: dialer, ClientDialer: dialer, startTime: time.Now(), mux: http.NewServeMux(), isProxy: true,
 	}
 	e.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) { e.fallback.ServeHTTP(writer, request) })
 	return e
@@ -48,6 +49,24 @@ func (e *Environment) ServeProxyRequest(writer http.ResponseWriter, request *htt
 		return
 	}
 	e.selectHandler(request).ServeHTTP(writer, request.WithContext(auth.WithPrincipal(request.Context(), e.Dialer.GetPrincipal())))
+}
+
+// MaskDenial turns the cluster's refusal of a local proxy's token or history into Unavailable.
+// The client's retry makes the proxy connect again, and only a refusal of that is final.
+func (e *Environment) MaskDenial(err error) error {
+	if e.isProxy && (errors.Is(err, apierror.Unauthenticated) || transport.IsDenial(err) && e.Dialer.IsDenied()) {
+		return apierror.New(apierror.Unavailable, "the proxy must connect again: %s", apierror.From(err).Message)
+	}
+	return err
+}
+
+func (e *Environment) writeProxyError(writer http.ResponseWriter, request *http.Request, err error) {
+	err = e.MaskDenial(err)
+	// The cluster may have been restored, and a new client would keep the earlier history.
+	if apierror.From(err).Code == apierror.Unavailable && request.Header.Get(transport.HistoryHeader) == "" {
+		writer.Header().Set(transport.HistoryHeader, "")
+	}
+	apierror.WriteResponse(writer, err)
 }
 
 // NewProxyServer returns the server of a local proxy, with a node's limits. serve must call ServeProxyRequest, or return an error.

@@ -34,6 +34,8 @@ const (
 // requestIDHeader is echoed, so that a client can verify that a response belongs to its request.
 const requestIDHeader = "Cutlog-Request-Id"
 
+const peerHeader = "Cutlog-Peer"
+
 type (
 	connectionKey struct{}
 	callerKey     struct{}
@@ -246,11 +248,13 @@ func (p *process) routeRequest(writer http.ResponseWriter, request *http.Request
 		apierror.WriteResponse(writer, err)
 		return
 	}
+	ctx := auth.WithPrincipal(request.Context(), session.Principal)
 	if session.Revoked != nil {
-		connection := getConnection(request) // closing the TLS connection would first wait for the peer to read
-		defer context.AfterFunc(session.Revoked, func() { connection.Close() })()
+		var stop func()
+		ctx, stop = watchRevocation(ctx, request, session.Revoked)
+		defer stop()
 	}
-	request = request.WithContext(auth.WithPrincipal(request.Context(), session.Principal))
+	request = request.WithContext(ctx)
 	if handler := p.selectHandler(request); p.Intercept != nil {
 		p.Intercept(writer, request, handler)
 	} else {
@@ -269,6 +273,14 @@ func setCommonHeaders(writer http.ResponseWriter, request *http.Request) {
 	writer.Header()["X-Content-Type-Options"] = noSniff
 	if requestID := request.Header[requestIDHeader]; requestID != nil {
 		writer.Header()[requestIDHeader] = requestID
+		setPeerHeader(writer, request)
+	}
+}
+
+// setPeerHeader lets a writer tell whether a reverse proxy, which may have repeated its PUT, is in between.
+func setPeerHeader(writer http.ResponseWriter, request *http.Request) {
+	if request.Method == http.MethodPut && strings.Contains(request.RemoteAddr, ":") { // the peer of a Unix socket has no address
+		writer.Header()[peerHeader] = []string{request.RemoteAddr}
 	}
 }
 

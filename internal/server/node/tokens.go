@@ -73,6 +73,34 @@ func (p *process) buildReceiptOfRefusal(request *http.Request, refusal error) *R
 	return nil
 }
 
+// cancelledWriteTimeout is how long a PUT whose token has ended may take to respond.
+const cancelledWriteTimeout = 10 * time.Second
+
+// watchRevocation ends request when revoked ends, unless stop was called. It closes the connection, but first cancels a PUT and
+// lets it respond: a reverse proxy would repeat it at another gateway, whose 401 would deny a change that may be stored.
+func watchRevocation(ctx context.Context, request *http.Request, revoked context.Context) (_ context.Context, stop func()) {
+	connection := getConnection(request) // closing the TLS connection would first wait for the peer to read
+	if request.Method != http.MethodPut {
+		stopWatch := context.AfterFunc(revoked, func() { connection.Close() })
+		return ctx, func() { stopWatch() }
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	finished := make(chan struct{})
+	stopWatch := context.AfterFunc(revoked, func() {
+		cancel()
+		select {
+		case <-finished:
+		case <-time.After(cancelledWriteTimeout):
+			connection.Close()
+		}
+	})
+	return ctx, func() {
+		stopWatch()
+		close(finished)
+		cancel()
+	}
+}
+
 // acknowledgeRemoval records that this node accepts no token any more, so that revocations need not reach it. Its port must be closed.
 func (p *process) acknowledgeRemoval(ctx context.Context) {
 	p.listener.closeConnections()

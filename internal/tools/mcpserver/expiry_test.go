@@ -9,6 +9,6 @@ import (
 )
 
 func TestSaveWhoseReceiptWasCollectedIsNotReportedAsRefused(t *testing.T) {
-	err := newTools(nil, "model").reportRefusal(nil, protocol.NewSequenceExpiredError("model", 1))
+	err := newTools(nil).reportRefusal(nil, protocol.NewSequenceExpiredError("model", 1))
 	require.ErrorContains(t, err, "receipt has expired; do not save it again")
 }

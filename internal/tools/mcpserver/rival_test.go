@@ -11,8 +11,8 @@ import (
 )
 
 func newConnectedTools(store *client.Client) *tools {
-	connected := newTools(nil, "model")
-	connected.store = store
+	connected := newTools(nil)
+	connected.store, connected.agentName = store, "model"
 	return connected
 }
 

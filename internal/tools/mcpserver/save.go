@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 type saveChangeInput struct {
@@ -74,19 +75,21 @@ func (t *tools) reportUnknownOutcome(agent *client.Agent, sequence uint64, cause
 		t.agentName, agent.Epoch(), sequence, cause)
 }
 
-// reportRefusal takes any final error of a save. It lets the next save open the agent again if it was fenced or suspended.
+// reportRefusal takes any final error of a save. It lets the next save open the agent again if that has stopped.
 func (t *tools) reportRefusal(agent *client.Agent, refusal error) error {
 	if errors.Is(refusal, client.ErrSequenceExpired) {
 		return fmt.Errorf("the change's receipt has expired; do not save it again, but read its files to see whether it applied: %w", refusal)
 	}
-	if errors.Is(refusal, client.ErrAgentSuspended) {
+	// Submit fails with ErrUnavailable only if the agent has stopped.
+	if errors.Is(refusal, client.ErrAgentSuspended) || errors.Is(refusal, client.ErrUnavailable) || transport.IsDenial(refusal) {
 		t.agent.CompareAndSwap(agent, nil)
 	}
 	if !errors.Is(refusal, client.ErrFenced) {
 		return fmt.Errorf("nothing was saved: %w", refusal)
 	}
 	t.agent.CompareAndSwap(agent, nil)
-	return fmt.Errorf("nothing was saved, because another writer opened agent %s; save the change again: %w", t.agentName, refusal)
+	return fmt.Errorf("nothing was saved, because another writer opened agent %s or its token changed; save the change again: %w",
+		t.agentName, refusal)
 }
 
 // receiptPage is a receipt with one page of its conflicts.

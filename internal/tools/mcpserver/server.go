@@ -34,12 +34,12 @@ const instructions = `cutlog is a version store that many agents edit at once. R
 	`(0 for a new file). If the status is "conflict", nothing was changed: read the file again, redo the edit and save again. ` +
 	`With rebase, the server first merges your change with the others, if they touch other lines.`
 
-// Dial connects to the cluster. Serve calls it at each tool call until it succeeds, and closes the client.
-type Dial func(context.Context) (*client.Client, error)
+// Dial connects to the cluster, and names the agent that saves. Serve calls it at each tool call until it succeeds, and closes the client.
+type Dial func(context.Context) (store *client.Client, agentName string, err error)
 
 type tools struct {
 	dial Dial
-	// dialLock guards store, which does not change once a handler runs.
+	// dialLock guards store and agentName, which do not change once a handler runs.
 	dialLock      *semaphore.Weighted
 	store         *client.Client
 	agentName     string
@@ -54,10 +54,10 @@ type tools struct {
 	continuations *lru.Cache[continuation, continuedPosition]
 }
 
-func newTools(dial Dial, agentName string) *tools {
+func newTools(dial Dial) *tools {
 	continuations, _ := lru.New[continuation, continuedPosition](maxContinuationCount) // fails only for a size below 1
 	return &tools{
-		dial: dial, dialLock: semaphore.NewWeighted(1), agentName: agentName,
+		dial: dial, dialLock: semaphore.NewWeighted(1),
 		contentMemory: semaphore.NewWeighted(maxContentBytes), continuations: continuations,
 	}
 }
@@ -69,7 +69,7 @@ func (t *tools) connectOnce(ctx context.Context) (err error) {
 	}
 	defer t.dialLock.Release(1)
 	if t.store == nil {
-		t.store, err = t.dial(ctx)
+		t.store, t.agentName, err = t.dial(ctx)
 	}
 	return err
 }
@@ -81,9 +81,9 @@ type session struct {
 	tools      *tools
 }
 
-// Serve runs one session, which saves as agentName, until input or ctx ends.
-func Serve(ctx context.Context, dial Dial, agentName string, input io.Reader, output io.Writer) error {
-	t := newTools(dial, agentName)
+// Serve runs one session until input or ctx ends.
+func Serve(ctx context.Context, dial Dial, input io.Reader, output io.Writer) error {
+	t := newTools(dial)
 	server := session{
 		mcp.NewServer(&mcp.Implementation{Name: "cutlog", Version: version.Get()}, &mcp.ServerOptions{Instructions: instructions}),
 		newConnection(input, output), t,

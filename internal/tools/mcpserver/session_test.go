@@ -29,7 +29,11 @@ type rawResponse struct {
 }
 
 func startRawSession(t *testing.T, c *testcluster.Cluster, agent string) rawSession {
-	command := testcluster.NewCommand(t, testcluster.Invocation{Arguments: []string{"mcp", "--agent", agent}, Environment: c.GetEnvironment()})
+	return startSessionCommand(t, testcluster.Invocation{Arguments: []string{"mcp", "--agent", agent}, Environment: c.GetEnvironment()})
+}
+
+func startSessionCommand(t *testing.T, invocation testcluster.Invocation) rawSession {
+	command := testcluster.NewCommand(t, invocation)
 	command.Stdin = nil
 	input, err := command.StdinPipe()
 	require.NoError(t, err)
@@ -183,4 +187,14 @@ func TestSessions(t *testing.T) {
 		require.Contains(t, receipt, `"conflict_count":201,"next_offset":200`)
 		require.Equal(t, 1, strings.Count(s.callTool("get_outcome", `{"sequence":2,"offset":200}`), "version_mismatch"))
 	})
+}
+
+func TestServerStartsWhileTheLocalProxyIsDown(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, "--tls", "--sequencers", "1")
+	proxy := c.StartProxy(strings.TrimSpace(c.Run("token", "create", "--role", "writer", "--agent", "bound")))
+	proxy.Stop()
+	session := startSessionCommand(t, testcluster.Invocation{Arguments: []string{"mcp"}, Environment: proxy.GetEnvironment()})
+	proxy.Start()
+	require.Contains(t, session.callTool("save_change", formatCreations("text", "a")), `"agent":"bound"`)
 }

@@ -83,6 +83,8 @@ func (p *proxy) serveRequest(writer http.ResponseWriter, request *http.Request) 
 			historyID := ""
 			if errors.Is(err, apierror.Unauthenticated) {
 				historyID = request.Header.Get(transport.HistoryHeader)
+			} else if !transport.IsDenial(err) { // any other code would be a verdict on the request, and on its earlier attempts
+				err = apierror.New(apierror.Unavailable, "the proxy cannot connect: %s", apierror.From(err).Message)
 			}
 			writer.Header().Set(transport.HistoryHeader, historyID)
 			return err

@@ -72,8 +72,9 @@ func (s *session) registerRoutes(registry *prometheus.Registry, isDebug bool) {
 // serveView gives a new client a view as current as a gateway's: it applies the view's redactions to its own cache.
 func (s *session) serveView(writer http.ResponseWriter, request *http.Request) error {
 	dialer := s.environment.Dialer
-	if err := dialer.FetchView(request.Context()); err != nil {
-		dialer.RefreshView() // as at a gateway, the last view still lets a client ask for the status
+	// As at a gateway, the last view lets a client ask for the status of a cluster that does not respond.
+	if err := dialer.ConfirmHistory(request.Context()); err != nil {
+		return err
 	}
 	dialer.SetPrincipalHeader(writer.Header())
 	return node.WriteJSON(writer, dialer.Views.Get())
