@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +35,12 @@ func newMountCommand() *cobra.Command {
 		debug.SetGCPercent(mountGCPercent)
 		cache := flags.openOptionalCache()
 		defer cache.Close()
-		return mount.Run(command.Context(), arguments[0], mount.Options{
+		ctx, stop := command.Context(), func() {}
+		if !signal.Ignored(syscall.SIGHUP) { // nohup(1) ignores it
+			ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		}
+		defer stop()
+		return mount.Run(ctx, arguments[0], mount.Options{
 			IsReadOnly: *isReadOnly, Cache: cache, Connect: flags.connectMount,
 			ResolvePosition: func(ctx context.Context, store *client.Client) (uint64, bool, error) {
 				position, err := store.ResolvePosition(ctx, *at)
@@ -53,7 +60,7 @@ func newMountCommand() *cobra.Command {
 
 // connectMount uses earlierServers unless a flag or the environment names others.
 func (f *storeFlags) connectMount(earlierServers []string) (*client.Client, []string, error) {
-	if len(f.servers) == 0 && os.Getenv("CUTLOG_SERVER") == "" {
+	if len(f.servers) == 0 && len(earlierServers) > 0 && os.Getenv("CUTLOG_SERVER") == "" {
 		f.servers = earlierServers
 	}
 	config, err := f.getConfig()

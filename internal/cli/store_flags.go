@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
 const defaultStoreTimeout = 10 * time.Second
@@ -19,6 +20,8 @@ type storeFlags struct {
 	asJSON  *bool
 	// usesDeltas keeps the in-memory content cache, which only a command that saves edits needs.
 	usesDeltas bool
+	// local is the result of openCheckout, or nil.
+	local *checkout.Checkout
 }
 
 func addStoreFlags(command *cobra.Command) *storeFlags {
@@ -33,6 +36,9 @@ func addStoreFlags(command *cobra.Command) *storeFlags {
 func (f *storeFlags) openStore(positionNames ...string) (store *client.Client, positions []uint64, err error) {
 	if err := validateTimeout(f.timeout); err != nil {
 		return nil, nil, err
+	}
+	if f.local != nil {
+		f.local.UnlockMount()
 	}
 	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
 	defer cancel()

@@ -18,11 +18,12 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
-var agentCount = flag.Int("agents", 5, "the number of mounts in TestAgentsRenameAnIdentifier")
+var agentCount = flag.Int("agents", 5, "the number of mounts and checkouts in TestAgentsRenameAnIdentifier")
 
-// Both names exist until the last change, so that each agent's part builds alone.
+// Both names exist until the last change, so that each agent's part builds alone. Each agent also edits its lines of one shared file.
 func TestAgentsRenameAnIdentifier(t *testing.T) {
 	const oldName, newName, alias = "CommandLine", "DefaultFlagSet", "package pflag\n\nvar DefaultFlagSet = CommandLine\n"
+	const editCount = 4
 	t.Parallel()
 	f, source, identifier := startCluster(t), t.TempDir(), regexp.MustCompile(`\b`+oldName+`\b`)
 	moduleDirectory, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/spf13/pflag").Output()
@@ -30,8 +31,10 @@ func TestAgentsRenameAnIdentifier(t *testing.T) {
 	require.NoError(t, os.CopyFS(source, os.DirFS(strings.TrimSpace(string(moduleDirectory)))))
 	f.Run("import", source)
 	f.SaveFiles("setup", tree{"alias.go": alias, "agents.go": "package pflag\n\n", ".gitattributes": "agents.go merge=union\n"})
+	f.SaveFiles("setup", tree{"shared.txt": formatSlots("free", *agentCount*editCount), ".gitignore": "sed*\n"})
 	expected := gittest.ReadTree(t, f.CreateCheckout())
 	delete(expected, "alias.go")
+	expected["shared.txt"] = formatSlots("done", *agentCount*editCount)
 	assignments, pathCount := make([][]string, *agentCount), 0
 	for _, path := range slices.Sorted(maps.Keys(expected)) {
 		if identifier.MatchString(expected[path]) && path != "flag.go" {
@@ -55,7 +58,20 @@ func TestAgentsRenameAnIdentifier(t *testing.T) {
 	for index, paths := range assignments {
 		line := fmt.Sprintf("const agent%d = %[1]d", index)
 		expectedLines = append(expectedLines, line)
-		commands = append(commands, f.newScriptCommand(f.startMount().directory, formatScript(paths, "echo '"+line+"' >>agents.go")))
+		// In a checkout, a sync cannot see that sed has read a file, so there the two take turns.
+		var directory string
+		editShared := `sed -i "s/^free $slot$/done $slot/" shared.txt`
+		if index%3 == 2 {
+			directory = f.CreateCheckout()
+			editShared = "cutlog sync --timeout 3m; " + editShared
+		} else {
+			directory = f.startMount().directory
+			editShared = `cutlog sync --timeout 3m & while ` + editShared + ` && kill -0 $! 2>/dev/null; do sleep 0.005; done
+				wait $! || test $? = 3`
+		}
+		edit := fmt.Sprintf(`for slot in $(seq %d %d); do %s; cutlog save --rebase --timeout 3m shared.txt; done; echo '%s' >>agents.go`,
+			index*editCount, (index+1)*editCount-1, editShared, line)
+		commands = append(commands, f.newScriptCommand(directory, formatScript(paths, edit)))
 	}
 	var group errgroup.Group
 	for _, command := range commands {

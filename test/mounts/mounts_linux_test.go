@@ -58,6 +58,20 @@ func newFixture(t *testing.T, cluster *testcluster.Cluster) *fixture {
 	return &fixture{&campaigntest.Fixture{Cluster: cluster, T: t, Store: cluster.Dial()}}
 }
 
+// pauseCluster stops the nodes until resume is called.
+func (f *fixture) pauseCluster() (resume func()) {
+	for _, node := range f.Nodes {
+		node.Pause()
+	}
+	resume = sync.OnceFunc(func() {
+		for _, node := range f.Nodes {
+			node.Resume()
+		}
+	})
+	f.T.Cleanup(resume)
+	return resume
+}
+
 // mountProcess is a `cutlog mount`. It is killed after testcluster.Timeout, which ends every access that hangs.
 type mountProcess struct {
 	*fixture

@@ -52,9 +52,10 @@ func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Clien
 
 // listFilesAtHead returns the stored files at or below paths in a lazy checkout, and none in any other.
 func (c *Checkout) listFilesAtHead(ctx context.Context, store *client.Client, paths []string) (files []client.Entry, _ error) {
-	if !c.metadata.IsLazy {
+	if !c.metadata.IsLazy || len(paths) == 0 {
 		return nil, nil
 	}
+	c.UnlockMount()
 	tree := storedtree.New(store, nil, c.GetPosition())
 	for _, path := range paths {
 		entry, err := tree.FindEntry(ctx, path)
@@ -80,6 +81,7 @@ func (c *Checkout) findFailedAssertions(
 	if err != nil || len(versions) == 0 {
 		return nil, err
 	}
+	c.UnlockMount()
 	entries, err := store.NewSnapshot(position).StatFiles(ctx, slices.Sorted(maps.Keys(versions)))
 	for _, entry := range entries {
 		if entry.Version != versions[entry.Path] {

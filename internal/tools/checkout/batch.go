@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/contentcache"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -253,27 +254,57 @@ func (r *syncRun) fetchContents(ctx context.Context, chunk []*update) ([][]byte,
 	contents := make([][]byte, len(chunk))
 	var missingEntries []client.Entry
 	var missingIndexes []int
+	var missingPaths []string
 	for index, current := range chunk {
 		var isCached bool
-		if contents[index], isCached = r.cache.ReadContent(storedtree.MakeCacheKey(r.store, &current.target), current.target.Size); !isCached {
+		if contents[index], isCached = r.findCachedContent(&current.target); !isCached {
 			missingEntries, missingIndexes = append(missingEntries, current.target), append(missingIndexes, index)
+			missingPaths = append(missingPaths, current.target.Path)
 		}
 	}
-	items := make([]contentcache.Item, 0, len(missingEntries))
-	skipEntry := func(_ client.Entry, err error) {
-		skipped := chunk[missingIndexes[0]]
-		skipped.isRedacted = errors.Is(err, client.ErrContentRedacted)
-		skipped.action, skipped.blockReason, missingIndexes = actionAwaitRepair, apierror.From(err).Message, missingIndexes[1:]
+	if len(missingEntries) == 0 {
+		return contents, nil
 	}
-	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(missingEntries), skipEntry) {
+	downloads, err := deferredread.ReadOnce(ctx, "targets "+strings.Join(missingPaths, "\x00"), func(ctx context.Context) ([]download, error) {
+		return r.downloadContents(ctx, missingEntries)
+	})
+	for index, downloaded := range downloads {
+		if contents[missingIndexes[index]] = downloaded.content; downloaded.decodeError != nil {
+			skipped := chunk[missingIndexes[index]]
+			skipped.isRedacted = errors.Is(downloaded.decodeError, client.ErrContentRedacted)
+			skipped.action, skipped.blockReason = actionAwaitRepair, apierror.From(downloaded.decodeError).Message
+		}
+	}
+	return contents, err
+}
+
+func (r *syncRun) findCachedContent(entry *client.Entry) (_ []byte, isCached bool) {
+	if r.lazy != nil {
+		if content, isCached := r.lazy.contents.Load(entry.Path); isCached {
+			return content.([]byte), true
+		}
+	}
+	return r.cache.ReadContent(storedtree.MakeCacheKey(r.store, entry), entry.Size)
+}
+
+// download is the content of an entry, or the reason why it does not decode.
+type download struct {
+	content     []byte
+	decodeError error
+}
+
+func (r *syncRun) downloadContents(ctx context.Context, entries []client.Entry) (downloads []download, _ error) {
+	items := make([]contentcache.Item, 0, len(entries))
+	skipEntry := func(_ client.Entry, err error) { downloads = append(downloads, download{decodeError: err}) }
+	for file, err := range r.store.ReadDecodableEntries(ctx, slices.Values(entries), skipEntry) {
 		if err != nil {
 			return nil, err
 		}
-		contents[missingIndexes[0]], missingIndexes = file.Content, missingIndexes[1:]
+		downloads = append(downloads, download{content: file.Content})
 		items = append(items, contentcache.Item{Key: storedtree.MakeCacheKey(r.store, &file.Entry), Content: file.Content})
 	}
 	r.cache.AddItems(items)
-	return contents, nil
+	return downloads, nil
 }
 
 func (r *syncRun) commitBatch(updates []update) error {
@@ -296,7 +327,12 @@ func (r *syncRun) commitBatch(updates []update) error {
 			if err := r.commitUpdate(state, current); err != nil {
 				return err
 			}
-			if err := unaligned.Delete([]byte(current.target.Path)); err != nil {
+			err := unaligned.Delete([]byte(current.target.Path))
+			// Without a record, the path would be lazy at Head. It stays claimed until Head moves.
+			if r.lazy != nil && current.target.Version == 0 {
+				err = errors.Join(err, state.markUnaligned(current.target.Path))
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -306,6 +342,9 @@ func (r *syncRun) commitBatch(updates []update) error {
 
 func (t *transaction) commitBlockedUpdate(blocked *update) error {
 	path := blocked.target.Path
+	if t.IsLazy && blocked.action == actionAwaitRepair && blocked.base.isAbsent() && blocked.deletedBase.isAbsent() {
+		return t.Bucket(unalignedBucket).Put([]byte(path), []byte(unreadableTarget))
+	}
 	if !blocked.keepsState() {
 		return t.markUnaligned(path)
 	}

@@ -29,9 +29,9 @@ type Checkout struct {
 	database  *statedb.Database
 	metadata  metadata
 	displaced *displaced.Files
-	// directory is the root as the user sees it. In a mount, root is the backing directory, and mountLock is set.
+	// directory is the root as the user sees it. In a mount, root is the backing directory, and mount is set.
 	directory string
-	mountLock *mountlock.Lock
+	mount     *mountSession
 	// mountedWorkingDirectory is the path of the working directory if that is below the mount point.
 	mountedWorkingDirectory string
 }
@@ -187,11 +187,15 @@ func openCheckout(directory string, open databaseOpener, mountLockPath string) (
 	if err != nil {
 		return nil, err
 	}
-	checkout, err := openRoot(lock.GetBackingDirectory(), open)
+	backing, err := os.OpenRoot(lock.GetBackingDirectory())
 	if err != nil {
 		return nil, errors.Join(err, lock.Release())
 	}
-	checkout.directory, checkout.mountLock = root, lock
+	checkout := &Checkout{root: backing, displaced: displaced.New(backing), directory: root, mount: &mountSession{Lock: lock, open: open}}
+	if err := checkout.lockMount(mountlock.AccessState); err != nil {
+		checkout.Close()
+		return nil, err
+	}
 	if path, isInside := strings.CutPrefix(workingDirectory, root+"/"); isInside && !strings.HasSuffix(path, " (deleted)") {
 		checkout.mountedWorkingDirectory = path
 	}
@@ -203,17 +207,23 @@ func openRoot(root string, open databaseOpener) (*Checkout, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = checkout.loadMetadata(); err == nil {
-		err = checkout.writeOrigin()
-	}
-	if err == nil && checkout.metadata.IsLazy {
-		err = checkout.recoverArrivals()
-	}
-	if err != nil {
+	if err := checkout.loadState(); err != nil {
 		checkout.Close()
 		return nil, err
 	}
 	return checkout, nil
+}
+
+// loadState follows each open of the database.
+func (c *Checkout) loadState() error {
+	err := c.loadMetadata()
+	if err == nil {
+		err = c.writeOrigin()
+	}
+	if err == nil && c.metadata.IsLazy {
+		err = c.recoverArrivals()
+	}
+	return err
 }
 
 // GetDirectory returns the checkout's root, or the mount point.
@@ -221,7 +231,7 @@ func (c *Checkout) GetDirectory() string { return c.directory }
 
 // Close releases the lock. It may be called again.
 func (c *Checkout) Close() error {
-	return errors.Join(c.database.Close(), c.root.Close(), c.mountLock.Release())
+	return errors.Join(c.database.Close(), c.root.Close(), c.closeMount())
 }
 
 // GetPosition returns the position of the last complete sync.

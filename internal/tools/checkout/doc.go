@@ -83,7 +83,8 @@
 //   - "backing/": The only entry below a mount: a lazy checkout, with a ".cutlog" of its own.
 //   - "arriving/": In a lazy checkout, the files of a claim until they are in the tree. Each name is the SHA-256 of the
 //     path.
-//   - "reads": In a lazy checkout, the paths that were read, each followed by a NUL.
+//   - "reads": In a lazy checkout, the paths that were read, each followed by a NUL. A save of all edits renames it
+//     to "reads.moved", merges that into "reads.saving" through "reads.merged", and deletes the result if it applies.
 //
 // # Buckets of state.db
 //
@@ -93,12 +94,14 @@
 //     "latest_position" (the highest of any save or former "head"), "records_digest", "records_checksum", in a lazy
 //     checkout "is_lazy" and "sync_times", and while they are unfinished "sync_target", "lacks_intents",
 //     "compares_records" and "pending_save".
+//   - "metadata" ("sync_times/" and the first position): The earlier entries of "sync_times". Each is a position and
+//     a Unix time in nanoseconds. All numbers are 8 big-endian bytes.
 //   - "metadata" ("checksum"): The sum of the checksums of all other entries outside "records", in 8 big-endian bytes.
 //     "records_checksum" is that sum for "records".
 //   - "records" (path): A record: mode, 32 bytes of SHA-256, version, inode, size, mtime and ctime in nanoseconds.
 //     Integers are unsigned varints. The last four are 0 if the file must be read.
 //   - "unaligned" (path): The record may differ from the tree at "head". Empty, or "undecodable" if its version does
-//     not decode.
+//     not decode. In a lazy checkout, "unreadable" if it has no record and its target does not decode; it is then lazy.
 //   - "conflicts" (path): "markers", "unmergeable", "deleted_locally", "deleted_in_store", "directory_removed",
 //     "renamed_in_store" or "outcome_expired".
 //   - "removed_directories" (path): The directory of a "directory_removed" conflict.

@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/linediff"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -50,6 +51,10 @@ func (c *Checkout) WriteEdits(ctx context.Context, store *client.Client, edits [
 	if err := c.claimPaths(ctx, store, paths); err != nil {
 		return nil, err
 	}
+	if err := c.lockMount(mountlock.AccessTree); err != nil {
+		return nil, err
+	}
+	defer c.UnlockMount()
 	// Deletions come first, because they may free the path of a new file.
 	slices.SortStableFunc(edits, func(left, right Edit) int { return int(min(left.Mode, 1)) - int(min(right.Mode, 1)) })
 	for index := range edits {

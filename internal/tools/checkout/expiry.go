@@ -111,6 +111,8 @@ func (c *Checkout) abandonExpiredSave(ctx context.Context, store *client.Client)
 	if err != nil {
 		return err
 	}
+	c.UnlockMount()
+	defer c.UnlockMount()
 	head, err := store.OpenSnapshot(ctx, "")
 	if err != nil {
 		return err

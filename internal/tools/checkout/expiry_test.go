@@ -26,7 +26,7 @@ func TestInterruptedCommandsRecoverAfterCollection(t *testing.T) {
 	local, err := Open(saver)
 	require.NoError(t, err)
 	saved := record{fileState: fileState{client.ModeFile, sha256.Sum256([]byte("new"))}}
-	journal := saveJournal{local, map[string]record{"kept": saved, "deleted": saved}}
+	journal := saveJournal{checkout: local, records: map[string]record{"kept": saved, "deleted": saved}}
 	require.NoError(t, journal.BeginSave(pendingsave.Record{Agent: "killed", Sequence: 1}))
 	require.NoError(t, local.Close())
 	f.SaveFiles("killed", added)

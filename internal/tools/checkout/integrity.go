@@ -31,7 +31,13 @@ func computeBucketChecksum(tx *bbolt.Tx, name []byte) (sum uint64) {
 
 // computeStateChecksum covers the records through metadata.RecordsChecksum, so that a commit does not read them.
 func computeStateChecksum(tx *bbolt.Tx) []byte {
-	sum := computeEntryChecksum(metadataBucket, metadataKey, tx.Bucket(metadataBucket).Get(metadataKey))
+	var sum uint64
+	cursor := tx.Bucket(metadataBucket).Cursor()
+	for key, value := cursor.First(); key != nil; key, value = cursor.Next() {
+		if !bytes.Equal(key, checksumKey) {
+			sum += computeEntryChecksum(metadataBucket, key, value)
+		}
+	}
 	for _, name := range allBuckets {
 		if tx.Bucket(name) != nil && !bytes.Equal(name, metadataBucket) && !bytes.Equal(name, recordsBucket) {
 			sum += computeBucketChecksum(tx, name)

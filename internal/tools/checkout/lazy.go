@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
@@ -31,12 +34,20 @@ const (
 	directoryIsClaimed    = "claimed"
 )
 
+// unreadableTarget is the value in unalignedBucket of a path without a base whose target a sync could not read.
+// The path stays lazy, so the mount shows the file and fails to open it.
+const unreadableTarget = "unreadable"
+
+// maxClaimBytes bounds the contents that a claim holds in memory, apart from its last file.
+const maxClaimBytes = 64 << 20
+
 func getArrivalPath(path string) string {
 	return fmt.Sprintf("%s/%x", arrivalDirectory, sha256.Sum256([]byte(path)))
 }
 
 func (t *transaction) isClaimed(path string) bool {
-	return t.isTracked(path) || t.Bucket(unalignedBucket).Get([]byte(path)) != nil
+	mark := t.Bucket(unalignedBucket).Get([]byte(path))
+	return t.isTracked(path) || mark != nil && string(mark) != unreadableTarget
 }
 
 // getDirectoryState returns "" for a directory that storedDirectoriesBucket lacks.
@@ -92,6 +103,8 @@ func (t *transaction) classifyDirectories(listings map[string]storedtree.Listing
 type Claim struct {
 	// Paths are files and directories. For a directory, only its rule files are claimed. An absent path claims those above it.
 	Paths []string
+	// Directory is claimed like one of Paths, and becomes a local directory.
+	Directory string
 	// DeletedPath is a file that gets a record but no local file, which is its deletion.
 	DeletedPath string
 }
@@ -101,8 +114,9 @@ type claimRun struct {
 	*Checkout
 	tree *storedtree.Tree
 	// listings are those of the stored directories at and above the paths.
-	listings map[string]storedtree.Listing
-	files    map[string]*client.Entry
+	listings  map[string]storedtree.Listing
+	files     map[string]*client.Entry
+	syncTimes SyncTimes
 }
 
 // claimPaths does nothing in a checkout that is not lazy.
@@ -110,38 +124,98 @@ func (c *Checkout) claimPaths(ctx context.Context, store *client.Client, paths [
 	if !c.metadata.IsLazy || len(paths) == 0 {
 		return nil
 	}
-	_, err := c.ApplyClaim(ctx, storedtree.New(store, nil, c.GetPosition()), Claim{Paths: paths})
-	return err
+	return c.runClaim(ctx, store, Claim{Paths: paths})
 }
 
-// ApplyClaim returns the part of the Overlay that it has changed. tree must be at the checkout's position.
-// After a kill, each file is either lazy or complete.
+func (c *Checkout) runClaim(ctx context.Context, store *client.Client, claim Claim) error {
+	tree := storedtree.New(store, nil, c.GetPosition())
+	return c.runResumable(ctx, func(ctx context.Context) error { _, err := c.ApplyClaim(ctx, tree, claim); return err })
+}
+
+// ApplyClaim returns the part of the Overlay that it has changed, also after an error. tree must be at the checkout's position.
+// After a kill, each file is either lazy or complete. After an error with ErrClaimInterrupted, the state has to be opened again.
 func (c *Checkout) ApplyClaim(ctx context.Context, tree *storedtree.Tree, claim Claim) (*Overlay, error) {
-	run := &claimRun{c, tree, map[string]storedtree.Listing{}, map[string]*client.Entry{}}
+	run := &claimRun{Checkout: c, tree: tree, files: map[string]*client.Entry{}}
 	changed := newOverlay()
-	isNeeded, err := run.planClaim(ctx, append(slices.Clone(claim.Paths), claim.DeletedPath))
-	if err != nil || !isNeeded {
+	isNeeded, err := run.planClaim(ctx, append(slices.Clone(claim.Paths), claim.Directory, claim.DeletedPath))
+	if err != nil {
 		return changed, err
+	} else if !isNeeded {
+		return changed, run.createDirectory(claim.Directory)
 	}
+	// Rule files come first, because no other file may be local without them.
 	paths := slices.Sorted(maps.Keys(run.files))
+	rulePaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return !isRuleFile(path) })
+	paths = append(rulePaths, slices.DeleteFunc(paths, isRuleFile)...)
+	for {
+		count := 0
+		for totalBytes := uint64(0); count < len(paths) && totalBytes < maxClaimBytes; count++ {
+			totalBytes += run.files[paths[count]].Size
+		}
+		if err := run.claimBatch(ctx, claim, paths[:count], changed); err != nil || count == len(paths) {
+			return changed, err
+		}
+		paths = paths[count:]
+	}
+}
+
+// ErrClaimInterrupted says that a claim may have committed records whose files are not yet in the tree.
+var ErrClaimInterrupted = errors.New("claim stored files")
+
+func isRuleFile(filePath string) bool {
+	return slices.Contains(pathrules.FileNames, path.Base(filePath))
+}
+
+func (r *claimRun) createDirectory(directory string) error {
+	if directory == "" {
+		return nil
+	}
+	return localfs.CreateDirectories(r.root, directory)
+}
+
+// claimBatch does everything that needs space before the commit, apart from the files' directory entries.
+func (r *claimRun) claimBatch(ctx context.Context, claim Claim, paths []string, changed *Overlay) error {
 	arrivingPaths := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return path == claim.DeletedPath })
-	if err = run.stageArrivals(ctx, arrivingPaths); err == nil {
-		err = c.updateState(func(state *transaction) (err error) {
-			for _, path := range paths {
-				changed.ClaimedFiles[path] = true
-				err = errors.Join(err, state.replaceRecord(path, &record{fileState: getEntryState(run.files[path]), version: run.files[path].Version}))
-			}
-			err = errors.Join(err, state.classifyDirectories(run.listings))
-			for directory := range run.listings {
-				changed.ClaimedDirectories[directory] = !state.hasLazyFiles(directory)
-			}
-			return err
-		})
+	contents, err := r.fetchArrivals(ctx, arrivingPaths)
+	if err == nil {
+		err = r.lockMount(mountlock.AccessTree)
 	}
 	if err != nil {
-		return nil, errors.Join(err, c.recoverArrivals())
+		return err
 	}
-	return changed, c.installArrivals(arrivingPaths)
+	if err = r.createDirectory(claim.Directory); err == nil {
+		err = r.stageArrivals(arrivingPaths, contents)
+	}
+	if err != nil {
+		return errors.Join(err, r.recoverArrivals())
+	}
+	err = r.updateState(func(state *transaction) (err error) {
+		for _, path := range paths {
+			err = errors.Join(err, state.replaceRecord(path, &record{fileState: getEntryState(r.files[path]), version: r.files[path].Version}))
+		}
+		return errors.Join(err, state.classifyDirectories(r.listings))
+	})
+	if err == nil {
+		err = r.installArrivals(arrivingPaths)
+	}
+	isComplete := err == nil
+	err = errors.Join(err, r.viewState(func(state *transaction) error {
+		for _, path := range paths {
+			if isComplete || state.isTracked(path) && (path == claim.DeletedPath || r.hasPath(path)) {
+				changed.ClaimedFiles[path] = GetEntryBase(r.files[path])
+			}
+		}
+		for directory := range r.listings {
+			if isComplete {
+				changed.ClaimedDirectories[directory] = !state.hasLazyFiles(directory)
+			}
+		}
+		return nil
+	}))
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrClaimInterrupted, err)
+	}
+	return nil
 }
 
 // planClaim reports whether the state has to change.
@@ -149,22 +223,20 @@ func (r *claimRun) planClaim(ctx context.Context, paths []string) (isNeeded bool
 	pathSet := localfs.AddAncestors(slices.Values(paths))
 	delete(pathSet, ".")
 	pathSet[""] = true
-	for _, path := range slices.Sorted(maps.Keys(pathSet)) {
-		entry := r.listings[localfs.GetParentPath(path)].FindChild(path)
-		if path != "" && (entry == nil || !entry.IsDirectory) {
-			r.addFile(entry)
-			continue
-		}
-		listing, err := r.tree.ListDirectory(ctx, path)
-		if err != nil {
-			return false, err
-		}
-		r.listings[path] = listing
+	sortedPaths := slices.Sorted(maps.Keys(pathSet))
+	listings, err := r.listDirectories(ctx, sortedPaths)
+	if err != nil {
+		return false, err
+	}
+	r.listings = listings
+	for _, path := range sortedPaths {
+		r.addFile(listings[localfs.GetParentPath(path)].FindChild(path))
 		for _, name := range pathrules.FileNames {
-			r.addFile(listing.FindChild(localfs.JoinPath(path, name)))
+			r.addFile(listings[path].FindChild(localfs.JoinPath(path, name)))
 		}
 	}
-	err := r.viewState(func(state *transaction) error {
+	err = r.viewState(func(state *transaction) error {
+		r.syncTimes = state.listSyncTimes()
 		// Only an interrupted sync leaves a local file at a path that is not claimed.
 		maps.DeleteFunc(r.files, func(path string, _ *client.Entry) bool { return state.isClaimed(path) || r.hasPath(path) })
 		for directory := range r.listings {
@@ -175,14 +247,50 @@ func (r *claimRun) planClaim(ctx context.Context, paths []string) (isNeeded bool
 	return isNeeded || len(r.files) > 0, err
 }
 
+// listDirectories returns the listings of the stored directories among paths, which are sorted and include their ancestors.
+func (r *claimRun) listDirectories(ctx context.Context, paths []string) (map[string]storedtree.Listing, error) {
+	list := func(ctx context.Context) (_ map[string]storedtree.Listing, err error) {
+		listings := map[string]storedtree.Listing{}
+		for _, path := range paths {
+			if entry := listings[localfs.GetParentPath(path)].FindChild(path); err == nil && (path == "" || entry != nil && entry.IsDirectory) {
+				listings[path], err = r.tree.ListDirectory(ctx, path)
+			}
+		}
+		return listings, err
+	}
+	if !slices.ContainsFunc(paths, func(path string) bool { _, isCached := r.tree.GetCachedListing(path); return !isCached }) {
+		return list(ctx)
+	}
+	return deferredread.Read(ctx, fmt.Sprintf("directories %d %q", r.tree.GetPosition(), paths), list)
+}
+
 func (r *claimRun) addFile(entry *client.DirectoryEntry) {
 	if entry != nil && !entry.IsDirectory {
 		r.files[entry.Path] = &entry.Entry
 	}
 }
 
+func (r *claimRun) fetchArrivals(ctx context.Context, paths []string) ([][]byte, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	entries := make([]*client.Entry, len(paths))
+	for index, path := range paths {
+		entries[index] = r.files[path]
+	}
+	return deferredread.ReadOnce(ctx, fmt.Sprintf("arrivals %d %q", r.tree.GetPosition(), paths), func(ctx context.Context) ([][]byte, error) {
+		contents := make([][]byte, len(entries))
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(workerCount)
+		for index, entry := range entries {
+			group.Go(func() (err error) { contents[index], err = r.tree.ReadContent(ctx, entry); return err })
+		}
+		return contents, group.Wait()
+	})
+}
+
 // stageArrivals also creates the files' directories, so that only renames follow the commit.
-func (r *claimRun) stageArrivals(ctx context.Context, paths []string) error {
+func (r *claimRun) stageArrivals(paths []string, contents [][]byte) error {
 	if len(paths) == 0 {
 		return nil
 	}
@@ -198,10 +306,10 @@ func (r *claimRun) stageArrivals(ctx context.Context, paths []string) error {
 	if err := localfs.CreateDirectories(r.root, arrivalDirectory); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(workerCount)
-	for _, path := range paths {
-		group.Go(func() error { return r.stageArrival(ctx, r.files[path]) })
+	for index, path := range paths {
+		group.Go(func() error { return r.stageArrival(r.files[path], contents[index]) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -210,15 +318,12 @@ func (r *claimRun) stageArrivals(ctx context.Context, paths []string) error {
 }
 
 // stageArrival gives the file the mtime that the mount has shown for it.
-func (r *claimRun) stageArrival(ctx context.Context, entry *client.Entry) error {
-	content, err := r.tree.ReadContent(ctx, entry)
-	if err == nil {
-		err = localfs.CreateFile(r.root, getArrivalPath(entry.Path), entry.Mode, content)
-	}
+func (r *claimRun) stageArrival(entry *client.Entry, content []byte) error {
+	err := localfs.CreateFile(r.root, getArrivalPath(entry.Path), entry.Mode, content)
 	if err != nil || entry.Mode == client.ModeSymlink {
 		return err
 	}
-	return r.root.Chtimes(getArrivalPath(entry.Path), time.Time{}, r.metadata.SyncTimes.FindModificationTime(entry.Version))
+	return r.root.Chtimes(getArrivalPath(entry.Path), time.Time{}, r.syncTimes.FindModificationTime(entry.Version))
 }
 
 func (c *Checkout) installArrivals(paths []string) error {

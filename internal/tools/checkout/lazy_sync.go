@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,6 +22,8 @@ import (
 type lazySync struct {
 	*Checkout
 	target *storedtree.Tree
+	// contents maps a path to the target's content, if prefetchUpdates has read it.
+	contents sync.Map
 }
 
 // lazySurvey is the part of the target that a lazy checkout has to hold.
@@ -28,8 +31,16 @@ type lazySurvey struct {
 	// listings are those of the target's directories that are local or have a claimed path.
 	listings map[string]storedtree.Listing
 	files    map[string]client.Entry
+	*lazyClaims
+}
+
+// lazyClaims is what a survey needs from the state.
+type lazyClaims struct {
+	records map[string]record
 	// isKnown holds the claimed paths, the deferred deletions, the paths of moved files with a conflict, and the directories above them.
 	isKnown map[string]bool
+	// isTracked holds the paths for which transaction.isTrackedAtOrBelow is true.
+	isTracked map[string]bool
 }
 
 // keepWorkingDirectory makes that directory local, so that it stays if the target lacks it. At an expired position it may not.
@@ -38,27 +49,46 @@ func (l *lazySync) keepWorkingDirectory(ctx context.Context, store *client.Clien
 	if directory == "" || l.hasPath(directory) {
 		return nil
 	}
-	if err := l.claimPaths(ctx, store, []string{directory}); isRemovedFromStore(err) {
-		return nil
-	} else if err != nil {
+	if err := l.runClaim(ctx, store, Claim{Directory: directory}); !isRemovedFromStore(err) {
 		return err
 	}
-	return localfs.CreateDirectories(l.root, directory)
+	return nil
 }
 
-func (l *lazySync) surveyTarget(ctx context.Context) (*lazySurvey, error) {
-	survey := &lazySurvey{listings: map[string]storedtree.Listing{}, files: map[string]client.Entry{}}
-	err := l.viewState(func(state *transaction) error {
-		var paths []string
-		for _, name := range [][]byte{recordsBucket, unalignedBucket, deletionsBucket} {
+func (l *lazySync) loadClaims() (*lazyClaims, error) {
+	claims := &lazyClaims{records: map[string]record{}}
+	return claims, l.viewState(func(state *transaction) error {
+		err := state.records.ForEach(func(path, encoded []byte) (err error) {
+			claims.records[string(path)], err = decodeRecord(encoded)
+			return err
+		})
+		paths := slices.Collect(maps.Keys(claims.records))
+		for _, name := range [][]byte{unalignedBucket, deletionsBucket} {
 			paths = slices.AppendSeq(paths, maps.Keys(state.readBucket(name)))
 		}
 		for _, origins := range state.readBucket(markersBucket) {
 			paths = append(paths, splitLabelPaths(origins)...)
 		}
-		survey.isKnown = localfs.AddAncestors(slices.Values(paths))
-		return nil
+		claims.isKnown, claims.isTracked = localfs.AddAncestors(slices.Values(paths)), localfs.AddAncestors(maps.Keys(claims.records))
+		for key, value := range state.readBucket(storedDirectoriesBucket) {
+			if value == directoryHasLazyFiles {
+				claims.isTracked[strings.TrimSuffix(key, "/")] = true
+			}
+		}
+		return err
 	})
+}
+
+func (l *lazySync) surveyCurrentClaims(ctx context.Context) (*lazySurvey, error) {
+	claims, err := l.loadClaims()
+	if err != nil {
+		return nil, err
+	}
+	return l.surveyTarget(ctx, claims)
+}
+
+func (l *lazySync) surveyTarget(ctx context.Context, claims *lazyClaims) (_ *lazySurvey, err error) {
+	survey := &lazySurvey{map[string]storedtree.Listing{}, map[string]client.Entry{}, claims}
 	cursor := localfs.NewCursor(l.root)
 	defer cursor.Close()
 	for level := []string{""}; err == nil && len(level) > 0; {
@@ -107,7 +137,9 @@ func (l *lazySync) surveyDirectory(
 			subdirectories = append(subdirectories, child.Path)
 		case isLocal:
 			subdirectories = append(subdirectories, child.Path)
-			files, err = l.findFirstTrackedFile(ctx, child.Path)
+			if !survey.isTracked[child.Path] {
+				files, err = l.findFirstTrackedFile(ctx, child.Path)
+			}
 		}
 		if err != nil {
 			return nil, err
@@ -122,23 +154,20 @@ func (l *lazySync) surveyDirectory(
 // findFirstTrackedFile returns one file of the target below a local directory that has no tracked file yet.
 // Writing it withholds the user's files if the directory is a nested repository.
 func (l *lazySync) findFirstTrackedFile(ctx context.Context, directory string) ([]client.Entry, error) {
-	var isTracked bool
-	err := l.viewState(func(state *transaction) error { isTracked = state.isTrackedAtOrBelow(directory); return nil })
-	for err == nil && !isTracked {
-		var listing storedtree.Listing
-		if listing, err = l.target.ListDirectory(ctx, directory); len(listing) == 0 {
-			break
+	for {
+		listing, err := l.target.ListDirectory(ctx, directory)
+		if len(listing) == 0 {
+			return nil, err
 		} else if !listing[0].IsDirectory {
 			return []client.Entry{listing[0].Entry}, nil
 		}
 		directory = listing[0].Path
 	}
-	return nil, err
 }
 
 // processDifferences is that of syncRun. It leaves out the unaligned paths.
 func (l *lazySync) processDifferences(ctx context.Context, process func(context.Context, []update) error) error {
-	survey, err := l.surveyTarget(ctx)
+	survey, err := l.surveyCurrentClaims(ctx)
 	if err != nil {
 		return err
 	}
@@ -171,16 +200,16 @@ func (l *lazySync) findLazyDirectories(ctx context.Context) (map[string]bool, er
 
 // finishSync calls commit with the lazy checkout's part of the last transaction.
 // It then prunes the directories whose last lazy file has left, as the deletion of a local file would.
-func (l *lazySync) finishSync(ctx context.Context, commit func(func(*transaction) error) error) error {
-	survey, err := l.surveyTarget(ctx)
+func (l *lazySync) finishSync(ctx context.Context, unwritten []update, commit func(func(*transaction) error) error) error {
+	survey, err := l.surveyCurrentClaims(ctx)
 	if err != nil {
 		return err
 	}
 	var innerPaths []string
 	err = commit(func(state *transaction) error {
 		previousStates := state.readBucket(storedDirectoriesBucket)
-		state.SyncTimes = state.SyncTimes.addSync(l.target.GetPosition())
-		err := errors.Join(state.clearBucket(storedDirectoriesBucket), state.classifyDirectories(survey.listings))
+		err := errors.Join(state.addSyncTime(l.target.GetPosition()), state.alignWrittenPaths(unwritten),
+			state.clearBucket(storedDirectoriesBucket), state.classifyDirectories(survey.listings))
 		for key, value := range previousStates {
 			if value == directoryHasLazyFiles && !state.hasLazyFiles(strings.TrimSuffix(key, "/")) {
 				innerPaths = append(innerPaths, key+".")
@@ -193,4 +222,18 @@ func (l *lazySync) finishSync(ctx context.Context, commit func(func(*transaction
 	}
 	slices.Sort(innerPaths)
 	return l.pruneDirectories(innerPaths, nil)
+}
+
+// alignWrittenPaths ends the claims that commitBatch has kept for the paths that the target lacks.
+func (t *transaction) alignWrittenPaths(unwritten []update) (err error) {
+	unaligned := t.readBucket(unalignedBucket)
+	for _, blocked := range unwritten {
+		delete(unaligned, blocked.target.Path)
+	}
+	for path := range unaligned {
+		if !t.isTracked(path) {
+			err = errors.Join(err, t.Bucket(unalignedBucket).Delete([]byte(path)))
+		}
+	}
+	return err
 }

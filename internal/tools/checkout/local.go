@@ -70,8 +70,9 @@ func listEntries(cursor *localfs.Cursor, path string) ([]fs.DirEntry, error) {
 	return fs.ReadDir(directory.FS(), ".")
 }
 
-func hasRepository(entries []fs.DirEntry) bool {
-	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return isRepositoryName(entry.Name()) })
+// isRepository reports whether the directory at path has one of repositoryNames. It needs no listing, which in a mount lacks that name.
+func isRepository(root *os.Root, path string) bool {
+	return slices.ContainsFunc(repositoryNames, func(name string) bool { return localfs.HasPath(root, localfs.JoinPath(path, name)) })
 }
 
 // isUnchangedSince reports whether the child name of directory still has the signature expected.

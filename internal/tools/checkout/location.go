@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/civet-labs/cutlog/internal/platform/bounded"
@@ -129,4 +130,12 @@ func (l *Location) ConvertToStorePath(localPath string) (string, error) {
 		}
 	}
 	return "", fmt.Errorf("%s is outside the checkout %s", localPath, l.Root)
+}
+
+// IsStateFileName reports whether name, in the state directory, is written only by commands and mounts.
+func IsStateFileName(name string) bool {
+	return slices.Contains([]string{
+		"state.db", "origin", "generation", "stamp", "staging", "removing", "displaced", "retained", "unreported", "reported", "clock", "backing",
+		"arriving", "reads", "reads.moved", "reads.merged", "reads.saving",
+	}, name)
 }

@@ -3,10 +3,12 @@ package checkout
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
 )
 
 // mergeEdit combines local, which differs from the base of u, with the target. It changes no file.
@@ -60,9 +62,7 @@ func (r *syncRun) mergeVersions(
 	case u.base.sha256 == u.target.SHA256:
 		base.Content = targetContent
 	default:
-		var file client.File
-		file, err = r.store.ReadVersion(ctx, basePath, u.base.version)
-		base.Content = file.Content
+		base.Content, err = readBase(ctx, r.store, basePath, u.base.version)
 	}
 	if apierror.IsUnreadable(err) || isRemovedFromStore(err) || err == nil && local.content == nil {
 		u.conflict = ConflictUnmergeable
@@ -85,4 +85,11 @@ func (r *syncRun) mergeVersions(
 		u.blockReason = reasonIrreversible
 	}
 	return merged, nil
+}
+
+func readBase(ctx context.Context, store *client.Client, path string, version uint64) ([]byte, error) {
+	return deferredread.Read(ctx, fmt.Sprintln("base", version, path), func(ctx context.Context) ([]byte, error) {
+		file, err := store.ReadVersion(ctx, path, version)
+		return file.Content, err
+	})
 }

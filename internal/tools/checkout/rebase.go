@@ -37,7 +37,7 @@ func (c *Checkout) SaveWithRebase(
 		if lost == nil || lost.Status == client.StatusApplied || len(result.Unresolved) > 0 || hasConflictAt(lost, assertedPaths) {
 			return result, nil
 		}
-		if pacer.WaitForTurn(turnContext, *lost) != nil {
+		if c.UnlockMount(); pacer.WaitForTurn(turnContext, *lost) != nil {
 			for _, conflict := range lost.Conflicts[:min(1, len(lost.Conflicts))] {
 				result.StopCauses = []Omission{{conflict.Path, "every attempt lost until --timeout ended"}}
 			}

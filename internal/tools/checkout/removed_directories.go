@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -35,11 +36,12 @@ func (p *preflight) recordRemovedDirectories(ctx context.Context) error {
 			directory = localfs.GetParentPath(directory)
 		}
 		if _, isListed := hasStoredFile[directory]; !isListed {
-			hasStoredFile[directory] = false
-			for _, err = range p.store.NewSnapshot(p.target.Position).ListFiles(ctx, directory) {
-				hasStoredFile[directory] = true
-				break
-			}
+			hasStoredFile[directory], err = deferredread.Read(ctx, "has file "+directory, func(ctx context.Context) (bool, error) {
+				for _, err := range p.store.NewSnapshot(p.target.Position).ListFiles(ctx, directory) {
+					return true, err
+				}
+				return false, nil
+			})
 		}
 		if err != nil {
 			return err

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
@@ -65,6 +67,21 @@ type fileVersion struct {
 // findRenames maps each of files that is absent at position target, and has been renamed to a path that exists there, to that entry.
 // unknownPaths are those whose history has expired.
 func findRenames(
+	ctx context.Context, store *client.Client, files []fileVersion, target uint64,
+) (_ map[string]client.Entry, unknownPaths []string, _ error) {
+	type result struct {
+		renames      map[string]client.Entry
+		unknownPaths []string
+	}
+	files = slices.SortedStableFunc(slices.Values(files), func(left, right fileVersion) int { return strings.Compare(left.path, right.path) })
+	found, err := deferredread.Read(ctx, fmt.Sprintln("renames", target, files), func(ctx context.Context) (found result, err error) {
+		found.renames, found.unknownPaths, err = followRenames(ctx, store, files, target)
+		return found, err
+	})
+	return maps.Clone(found.renames), slices.Clone(found.unknownPaths), err
+}
+
+func followRenames(
 	ctx context.Context, store *client.Client, files []fileVersion, target uint64,
 ) (_ map[string]client.Entry, unknownPaths []string, _ error) {
 	finder, renames := renameFinder{store, target, map[fileVersion]fileVersion{}}, map[string]client.Entry{}

@@ -67,6 +67,7 @@ func (d *deletionCheck) readBaseFile(ctx context.Context, store *client.Client, 
 	if err != nil || !base.isRegular() || base.sha256 == sha256.Sum256(content) {
 		return content, err
 	}
+	d.UnlockMount()
 	file, err := store.ReadVersion(ctx, path, base.version)
 	if errors.Is(err, client.ErrUndecodableContent) || errors.Is(err, apierror.ContentLost) {
 		err = nil

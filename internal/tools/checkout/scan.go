@@ -119,7 +119,7 @@ func (s *scanner) scanDirectory(
 	if err != nil {
 		return nil, fmt.Errorf("list %q: %w", scope.Path, err)
 	}
-	if scope.Path != "" && tracked.isEmpty() && slices.ContainsFunc(names, isRepositoryName) {
+	if scope.Path != "" && tracked.isEmpty() && isRepository(directory, "") {
 		s.addSkipped(scope.Path, "it is a nested git repository or checkout")
 		return nil, nil
 	}

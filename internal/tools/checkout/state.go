@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pendingsave"
 )
 
@@ -147,11 +148,17 @@ func (c *Checkout) newTransaction(tx *bbolt.Tx) *transaction {
 }
 
 func (c *Checkout) viewState(read func(*transaction) error) error {
+	if err := c.lockMount(mountlock.AccessState); err != nil {
+		return err
+	}
 	return c.database.View(func(tx *bbolt.Tx) error { return read(c.newTransaction(tx)) })
 }
 
 // updateState runs write as one atomic, flushed transaction.
 func (c *Checkout) updateState(write func(*transaction) error) error {
+	if err := c.lockMount(mountlock.AccessState); err != nil {
+		return err
+	}
 	return c.database.Update(c.metadata.Agent, func(tx *bbolt.Tx) error {
 		for _, name := range allBuckets {
 			if _, err := tx.CreateBucketIfNotExists(name); err != nil {

@@ -35,7 +35,7 @@ func (r *syncRun) visitUnsavedFiles(state *transaction, cursor *localfs.Cursor, 
 		return err
 	}
 	entries, err := listEntries(cursor, path)
-	if err != nil || !isKnown && hasRepository(entries) {
+	if err != nil || !isKnown && isRepository(r.root, path) {
 		return err
 	}
 	for _, entry := range entries {

@@ -153,7 +153,7 @@ func (f *exposureFinder) searchDirectory(directory string) error {
 			err = f.searchChild(localfs.JoinPath(directory, entry.Name()), entry, tracked)
 		}
 	}
-	if directory != "" && tracked.isEmpty() && hasRepository(entries) {
+	if directory != "" && tracked.isEmpty() && isRepository(f.root, directory) {
 		f.newlyIgnoredFiles = f.newlyIgnoredFiles[:previousCount] // the files of a nested repository were no edits
 	}
 	return err

@@ -8,7 +8,9 @@
 // into the tree. The next open of the state finishes or discards a staged file. Each claim includes the rule files
 // above the path, so a scan has every rule that it needs.
 //
-// When a command takes the lock of package mountlock, the mount flushes dirty mapped pages and closes the state. Reads
-// continue. After the unlock, it reloads the state and invalidates the kernel's cached entries that differ. A replaced
-// file gets a new inode, so its readers keep the old content.
+// A command holds the lock of package mountlock, and has the state only during its steps, in which it waits for nothing
+// remote. Before a step, the mount flushes dirty mapped pages and closes the state. Claims and changes of names wait for
+// every step, and lookups and opens for one that changes the tree. After that one, the mount reloads the state, lets the
+// requests continue, and invalidates the kernel's cached entries that differ. Until then, a request verifies its node. A
+// replaced file gets a new inode, so its readers keep the old content.
 package mount

@@ -25,6 +25,8 @@ type fileHandle struct {
 	file       *os.File
 	content    []byte
 	isWritable bool
+	// threadID is the thread that has opened an existing file.
+	threadID uint32
 	// closeTime is when a descriptor of a writable handle was last closed.
 	closeTime time.Time
 }
@@ -47,60 +49,94 @@ func (f *fileSystem) addFileHandle(out *fuse.OpenOut, handle *fileHandle) {
 	}
 }
 
+// staleOpen is an open that has failed with ESTALE. The kernel looks up its path again, and repeats it.
+type staleOpen struct {
+	nodeID uint64
+	time   time.Time
+}
+
 // Open reads a lazy file, so that a failure of the cluster reaches also a program that ignores the errors of read(2).
 func (f *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if isWritable(in.Flags) {
-		if err := f.claimNode(in.NodeId); err != nil {
-			return f.convertError(err)
-		}
+	if path, _ := f.getNodePath(in.NodeId); isLockPath(path) && !isWritable(in.Flags) {
+		return f.convertError(f.beginCommand(in, path, out))
 	}
-	handle := &fileHandle{isWritable: isWritable(in.Flags)}
-	entry, tree := f.getLazyEntry(in.NodeId)
 	var err error
-	if entry != nil && isLockPath(entry.Path) {
-		return f.convertError(f.beginCommand(entry.Path, out))
-	} else if entry != nil {
-		if handle.content, err = tree.ReadContent(f.ctx, entry); err != nil {
-			return f.convertError(remoteError{err})
-		}
+	if isWritable(in.Flags) {
+		err = f.claimNode(&in.InHeader)
 	}
-	return f.convertError(f.runLocked(func() (err error) {
-		handle.node = f.nodes[in.NodeId]
-		if handle.node.entry == nil {
-			if handle.file, err = f.openBackingFile(handle.node, getBackingFlags(in.Flags)); err != nil {
-				return err
+	if err == nil {
+		err = f.readNode(&in.InHeader, func(opened *node, content []byte) (err error) {
+			handle := &fileHandle{node: opened, content: content, isWritable: isWritable(in.Flags), threadID: in.Pid}
+			if opened.entry == nil {
+				if handle.file, err = f.openBackingFile(opened, getBackingFlags(in.Flags)); err != nil {
+					return err
+				}
 			}
-		}
-		if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
-			f.recordRead(handle.node)
-		}
-		f.addFileHandle(out, handle)
-		return nil
-	}))
-}
-
-// getLazyEntry returns nil for a local file or a directory.
-func (f *fileSystem) getLazyEntry(id uint64) (*client.Entry, *storedtree.Tree) {
+			if in.Flags&syscall.O_ACCMODE != syscall.O_WRONLY {
+				f.recordRead(opened, in.Pid, !handle.isWritable)
+			}
+			f.addFileHandle(out, handle)
+			return nil
+		})
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.nodes[id].entry, f.tree
+	if delete(f.staleOpens, in.Pid); errors.Is(err, syscall.ESTALE) {
+		f.staleOpens[in.Pid] = staleOpen{in.NodeId, time.Now()}
+	}
+	return f.convertError(err)
 }
 
-func (f *fileSystem) recordRead(opened *node) {
-	if path, err := opened.getPath(); err == nil && (opened.entry != nil || f.overlay.ClaimedFiles[path]) {
-		if f.isCommandRunning {
-			f.reads.holdPath(path)
-		} else {
-			f.reads.addPath(path)
-			f.flushReadLog()
+// readNode calls use with the mutex held, outside every step, and with the content of a lazy file.
+// It fails with ESTALE for an outdated node, unless the kernel has found that node again, as through /proc/self/fd.
+func (f *fileSystem) readNode(header *fuse.InHeader, use func(_ *node, content []byte) error) error {
+	var content []byte
+	for isLoaded := false; ; isLoaded = true {
+		var entry *client.Entry
+		var tree *storedtree.Tree
+		err := f.runRequest(header.Pid, func() error {
+			current := f.nodes[header.NodeId]
+			path, _ := current.getPath()
+			err := f.checkStep(header.Pid, path)
+			if err == nil && (!current.isOutdated || f.staleOpens[header.Pid].nodeID != current.id) {
+				err = f.verifyNode(current)
+			}
+			if err != nil {
+				return err
+			} else if current.entry == nil || isLoaded {
+				return use(current, content)
+			}
+			entry, tree = current.entry, f.tree
+			return nil
+		})
+		if entry == nil {
+			return err
 		}
+		loaded := new([]byte)
+		err = waitUnlessKilled(header.Pid, func() (err error) {
+			*loaded, err = tree.ReadContent(f.ctx, entry)
+			return newRemoteError(err)
+		})
+		if err != nil {
+			return err
+		}
+		content = *loaded
 	}
 }
 
-// flushReadLog keeps the paths in memory after a failure. The next write lock then fails too.
-func (f *fileSystem) flushReadLog() {
-	if err := f.reads.flush(); err != nil {
-		f.options.ReportError(err)
+// recordRead keeps the path in memory if the log cannot be written. The next command that may save then fails too.
+// A file that is open for writing may be truncated unread, and no sync replaces it.
+func (f *fileSystem) recordRead(opened *node, threadID uint32, isReadOnly bool) {
+	path, err := opened.getPath()
+	if err != nil || isStatePath(path) {
+		return
+	} else if isReadOnly {
+		f.addReader(opened, path, threadID)
+	}
+	if opened.entry != nil || f.overlay.IsClaimed(path) {
+		if err := f.reads.recordPath(path, f.command != nil); err != nil {
+			f.options.ReportError(err)
+		}
 	}
 }
 
@@ -133,6 +169,7 @@ func (f *fileSystem) openBackingFile(opened *node, flags int) (*os.File, error) 
 
 // convertToLocal makes the readers of a lazy file see the writes that follow its claim.
 func (f *fileSystem) convertToLocal(claimed *node, path string, found object) {
+	f.claimedNumbers[claimed.number] = true
 	claimed.entry, claimed.backingInode = nil, localfs.GetInode(found.info)
 	for _, handle := range claimed.handles {
 		var err error
@@ -175,7 +212,9 @@ func (f *fileSystem) getBackingFile(handleID uint64) *os.File {
 }
 
 func (f *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	count, err := f.getBackingFile(in.Fh).WriteAt(data, int64(in.Offset))
+	// One call, because a short write has to be reported as such.
+	count, err := unix.Pwrite(int(f.getBackingFile(in.Fh).Fd()), data, int64(in.Offset))
+	count = max(count, 0)
 	return uint32(count), f.convertError(err)
 }
 
@@ -193,9 +232,7 @@ func (f *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 }
 
 func (f *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	if command, isCommand := f.getHandle(in.Fh).(*commandHandle); isCommand {
-		return f.convertError(command.finish())
-	} else if file := f.getBackingFile(in.Fh); file != nil {
+	if file := f.getBackingFile(in.Fh); file != nil {
 		return f.convertError(file.Sync())
 	}
 	return fuse.OK
@@ -211,24 +248,17 @@ func (f *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
 	}
 	f.mutex.Unlock()
 	if command, isCommand := released.(*commandHandle); isCommand {
-		f.convertError(command.finish())
+		f.finishCommand(command)
 	}
 }
 
 func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (target []byte, _ fuse.Status) {
-	entry, tree := f.getLazyEntry(header.NodeId)
-	var err error
-	if entry != nil {
-		if target, err = tree.ReadContent(f.ctx, entry); err == nil && !change.IsSymlinkTarget(target) {
-			err = fmt.Errorf("the target of the symlink %q must be 1 to %d bytes without NUL", entry.Path, change.MaxSymlinkBytes)
+	err := f.readNode(header, func(link *node, content []byte) error {
+		if link.entry != nil && !change.IsSymlinkTarget(content) {
+			return fmt.Errorf("the target of the symlink %q must be 1 to %d bytes without NUL", link.entry.Path, change.MaxSymlinkBytes)
 		}
-		if err != nil {
-			return nil, f.convertError(remoteError{err})
-		}
-	}
-	err = f.runLocked(func() error {
-		link := f.nodes[header.NodeId]
-		if f.recordRead(link); link.entry != nil {
+		if f.recordRead(link, header.Pid, true); link.entry != nil {
+			target = content
 			return nil
 		}
 		file, err := f.openBackingFile(link, unix.O_PATH)
@@ -245,14 +275,34 @@ func (f *fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) (target 
 }
 
 func (f *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	err := f.claimNode(in.NodeId)
+	err := f.claimNode(&in.InHeader)
+	if size, isSet := in.GetSize(); err == nil && isSet && size == 0 {
+		err = f.prepareTruncation(&in.InHeader)
+	}
 	if err == nil {
-		err = f.runLocked(func() error { return f.setAttributes(f.nodes[in.NodeId], in) })
+		err = f.runRequest(in.Pid, func() error { return f.setAttributes(f.nodes[in.NodeId], in) })
 	}
 	if err != nil {
 		return f.convertError(err)
 	}
 	return f.GetAttr(cancel, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
+}
+
+// prepareTruncation takes namespaceLock only if a read of the file is stale.
+func (f *fileSystem) prepareTruncation(header *fuse.InHeader) error {
+	f.mutex.Lock()
+	path, err := f.nodes[header.NodeId].getPath()
+	hasStaleRead := err == nil && len(f.staleReads[path]) > 0
+	f.mutex.Unlock()
+	if !hasStaleRead {
+		return nil
+	}
+	return f.changeNamespace(header.Pid, func(change *namespaceChange) error {
+		if path, err := f.getNodePath(header.NodeId); err == nil {
+			return change.resetStaleBase(path, nil)
+		}
+		return nil
+	})
 }
 
 func (f *fileSystem) setAttributes(changed *node, in *fuse.SetAttrIn) error {

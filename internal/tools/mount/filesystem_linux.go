@@ -14,24 +14,28 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
 // cacheTimeout is in effect unlimited: every change passes through the kernel, or is followed by a notification.
 const cacheTimeout = 365 * 24 * time.Hour
 
-// fileSystem answers the kernel's requests. It ignores interrupts, because few programs retry a file operation after EINTR.
+// fileSystem answers the kernel's requests. Only a kill ends a wait, because few programs retry a file operation after EINTR.
 type fileSystem struct {
 	fuse.RawFileSystem
-	ctx     context.Context
-	store   *client.Client
-	options Options
-	server  *fuse.Server
-	backing *os.File
+	ctx        context.Context
+	connection *storedtree.Connection
+	options    Options
+	server     *fuse.Server
+	backing    *os.File
 
-	// namespaceLock is held by one command, or by one request that claims a path or changes a directory. It guards local.
-	namespaceLock chan struct{}
-	// local is nil while a command has the backing directory.
+	// commandLock is held by a command from its start to its end. No request of a program takes it.
+	// namespaceLock is held by one step of a command, or by one request that claims a path or changes a directory.
+	// It guards local, and is not held while its holder waits for the cluster.
+	commandLock, namespaceLock chan struct{}
+	// local is nil during a step, and after an error.
 	local *checkout.Checkout
 
 	// mutex guards the other fields. It is never held during a request to the cluster or a notification.
@@ -43,11 +47,21 @@ type fileSystem struct {
 	lastHandleID uint64
 	reads        readLog
 	// isClaiming means that lazy files may be turning into local ones.
-	isClaiming, isCommandRunning bool
-	commandStartTime             time.Time
+	isClaiming bool
+
+	// command and step are nil unless they are running. lastStep is the latest value of step.
+	command        *commandHandle
+	step, lastStep *treeStep
+	// preparedTree is the target of a running sync, or nil.
+	preparedTree *storedtree.Tree
+	// notifications have not been sent yet.
+	notifications []notification
+	staleReads    map[string][]*staleRead
+	// staleOpens holds, by thread, each open that has just failed with ESTALE.
+	staleOpens map[uint32]staleOpen
 }
 
-func newFileSystem(ctx context.Context, backing *os.File, store *client.Client, options Options) (*fileSystem, error) {
+func newFileSystem(ctx context.Context, backing *os.File, connection *storedtree.Connection, options Options) (*fileSystem, error) {
 	root, err := os.OpenRoot(localfs.GetDescriptorPath(backing))
 	if err != nil {
 		return nil, err
@@ -55,11 +69,16 @@ func newFileSystem(ctx context.Context, backing *os.File, store *client.Client, 
 	umask := syscall.Umask(0o077)
 	syscall.Umask(umask)
 	f := &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, store: store, options: options, backing: backing,
-		namespaceLock: make(chan struct{}, 1), nodeTable: newNodeTable(), handles: map[uint64]any{},
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, connection: connection, options: options, backing: backing,
+		commandLock: make(chan struct{}, 1), namespaceLock: make(chan struct{}, 1), nodeTable: newNodeTable(), handles: map[uint64]any{},
+		staleReads: map[string][]*staleRead{}, staleOpens: map[uint32]staleOpen{},
 		view: view{root: root, umask: uint32(umask), owner: *fuse.CurrentOwner()}, reads: readLog{root: root},
 	}
-	return f, f.openCheckout()
+	if err := f.openCheckout(); err != nil {
+		return nil, err
+	}
+	f.loadListings(f.tree)
+	return f, nil
 }
 
 // Init implements fuse.RawFileSystem, as do the other exported methods.
@@ -67,6 +86,22 @@ func (f *fileSystem) Init(server *fuse.Server) { f.server = server }
 
 // remoteError is a failure of the cluster or of the state. It gives EIO, whatever errno it wraps.
 type remoteError struct{ error }
+
+// newRemoteError leaves nil and deferredread.ErrPending as they are.
+func newRemoteError(err error) error {
+	if err == nil || errors.Is(err, deferredread.ErrPending) {
+		return err
+	}
+	return remoteError{err}
+}
+
+// convertStateError is newRemoteError, but lets a program see that the disk is full.
+func convertStateError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return newRemoteError(err)
+}
 
 func (f *fileSystem) convertError(err error) fuse.Status {
 	if err == nil {
@@ -80,22 +115,6 @@ func (f *fileSystem) convertError(err error) fuse.Status {
 	}
 	f.options.ReportError(err)
 	return fuse.EIO
-}
-
-// runLocked calls operation with the mutex held, and again after it has loaded each listing that operation lacks.
-func (f *fileSystem) runLocked(operation func() error) error {
-	for {
-		f.mutex.Lock()
-		err := operation()
-		f.mutex.Unlock()
-		missing, isMissing := errors.AsType[*missingListingError](err)
-		if !isMissing {
-			return err
-		}
-		if _, err := missing.tree.ListDirectory(f.ctx, missing.directory); err != nil {
-			return remoteError{err}
-		}
-	}
 }
 
 func (f *fileSystem) addHandle(handle any) uint64 {
@@ -120,13 +139,8 @@ func getCacheTimeout(path string) time.Duration {
 // fillEntry gives the kernel one more reference to the node of found, which is the child name of parent at path.
 func (f *fileSystem) fillEntry(out *fuse.EntryOut, parent *node, name, path string, found object) {
 	child := parent.directory.children[name]
-	switch {
-	case child != nil && child.entry != nil && found.info != nil && f.isClaiming:
-		f.convertToLocal(child, path, found)
-	case child != nil && f.isCommandRunning && child.hasWriter():
-		found, _ = f.findNodeObject(child) // a sync moves a file that has a writer back
-	case child == nil || !child.matchesObject(found):
-		child = f.addNode(parent, name, found)
+	if child == nil || !f.reconcileNode(child, path, found) {
+		child = f.addNode(parent, name, found, f.overlay.Position)
 	}
 	child.lookupCount++
 	out.NodeId = child.id
@@ -139,13 +153,18 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name strin
 	if len(name) > change.MaxComponentBytes {
 		return fuse.Status(syscall.ENAMETOOLONG)
 	}
-	return f.convertError(f.runLocked(func() error {
+	return f.convertError(f.runRequest(header.Pid, func() error {
 		parent := f.nodes[header.NodeId]
 		path, err := parent.getChildPath(name)
 		if err != nil {
 			return syscall.ENOENT
+		} else if err := f.checkStep(header.Pid, path); err != nil {
+			return err
 		}
 		found, err := f.findObject(path)
+		if cached := parent.directory.children[name]; err == nil && cached != nil && found.isAbsent() {
+			f.retireNode(cached, path)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -180,7 +199,7 @@ func (f *fileSystem) findNodeObject(current *node) (found object, err error) {
 	if err == nil {
 		found.info, err = f.root.Lstat(getRootName(path))
 	}
-	if current.directory != nil && !found.isDirectory() {
+	if current.directory != nil && !found.isDirectory() && (ignoreAbsence(err) == nil || errors.Is(err, syscall.ESTALE)) {
 		return object{entry: &client.DirectoryEntry{IsDirectory: true}}, nil
 	} else if ignoreAbsence(err) == nil && !current.matchesObject(found) {
 		err = syscall.ESTALE
@@ -189,7 +208,7 @@ func (f *fileSystem) findNodeObject(current *node) (found object, err error) {
 }
 
 func (f *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return f.convertError(f.runLocked(func() error {
+	return f.convertError(f.runRequest(in.Pid, func() error {
 		current := f.nodes[in.NodeId]
 		found, err := f.findNodeObject(current)
 		if err != nil {
@@ -229,11 +248,13 @@ func (f *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
 
 // ReadDirPlus is the only way in which the kernel lists a directory, because go-fuse does not enable READDIRPLUS_AUTO.
 func (f *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return f.convertError(f.runLocked(func() error {
+	return f.convertError(f.runRequest(in.Pid, func() error {
 		parent, handle := f.nodes[in.NodeId], f.handles[in.Fh].(*directoryHandle)
 		path, err := parent.getPath()
 		if err != nil {
 			return syscall.ENOENT
+		} else if err := f.checkStep(in.Pid, path); err != nil {
+			return err
 		}
 		directory, err := f.openDirectory(path)
 		if err != nil {
@@ -263,7 +284,7 @@ func (f *fileSystem) addEntries(out *fuse.DirEntryList, in *fuse.ReadIn, directo
 		if len(out.Bytes())+maxEntryOverheadBytes+len(name) > int(in.Size) {
 			break
 		} else if name == "." || name == ".." {
-			entry.Mode, entry.Ino = syscall.S_IFDIR, parent.id
+			entry.Mode, entry.Ino = syscall.S_IFDIR, parent.number
 			out.AddDirLookupEntry(entry)
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 type Options struct {
 	IsReadOnly bool
 	// Connect gets the servers of an earlier mount of the directory, or none. It returns those that it has used. Run closes the client.
+	// It is called again, without servers, when the cluster refuses the token.
 	Connect func(servers []string) (*client.Client, []string, error)
 	// ResolvePosition returns the position to show. isExplicit is false for the default, which an earlier mount's position overrides.
 	ResolvePosition func(context.Context, *client.Client) (position uint64, isExplicit bool, _ error)

@@ -1,7 +1,10 @@
 package mount
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -12,97 +15,127 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// namespaceTimeout ends a deadlock: a waiting request holds its directory's lock in the kernel, which the running command may need.
+// namespaceTimeout bounds the wait for a command that was stopped during a step.
 const namespaceTimeout = 10 * time.Minute
 
 // maxClaimPaths bounds the work that a kill wastes while a directory is renamed.
 const maxClaimPaths = 4096
 
-func (f *fileSystem) lockNamespace(timeout time.Duration) error {
-	select {
-	case f.namespaceLock <- struct{}{}:
-		return nil
-	case <-time.After(timeout):
-		return syscall.EBUSY
-	}
+// namespaceChange is a request that holds namespaceLock. Its reads from the cluster go through package deferredread.
+type namespaceChange struct {
+	*fileSystem
+	ctx      context.Context
+	threadID uint32
 }
 
-func (f *fileSystem) unlockNamespace() { <-f.namespaceLock }
-
-// changeNamespace runs change while no command and no other change runs, so the nodes' paths stay valid.
-func (f *fileSystem) changeNamespace(change func() error) error {
-	if err := f.lockNamespace(namespaceTimeout); err != nil {
-		return err
+// changeNamespace runs change while no step and no other change runs, so the nodes' paths stay valid.
+// If change needs the cluster, it waits without the lock, and runs change again.
+func (f *fileSystem) changeNamespace(threadID uint32, change func(*namespaceChange) error) error {
+	lock := deferredread.Lock{
+		IsHeld: func() bool { return true }, Release: func() {}, Wait: func(wait func() error) error { return waitUnlessKilled(threadID, wait) },
 	}
-	defer f.unlockNamespace()
-	if f.local == nil {
-		notifications, err := f.reloadCheckout(true)
-		if err != nil {
+	return deferredread.Run(f.ctx, lock, func(ctx context.Context) error {
+		f.mutex.Lock()
+		f.noteDelay(threadID)
+		f.mutex.Unlock()
+		if err := acquireLock(f.namespaceLock, threadID, namespaceTimeout); err != nil {
 			return err
 		}
-		go sendNotifications(f.server, notifications) // they wait for the directory's lock, which this request holds
-	}
-	return change()
+		defer func() { <-f.namespaceLock }()
+		current := &namespaceChange{f, ctx, threadID}
+		if f.overlayError != nil {
+			_ = current.ensureCheckoutIsOpen() // a local file can be deleted without it
+		}
+		return change(current)
+	})
 }
 
-// applyClaim needs namespaceLock.
-func (f *fileSystem) applyClaim(claim checkout.Claim) error {
-	f.mutex.Lock()
-	f.isClaiming = true
-	f.mutex.Unlock()
-	changed, err := f.local.ApplyClaim(f.ctx, f.tree, claim)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.isClaiming = false; errors.Is(err, syscall.ENOSPC) {
-		return err
-	} else if err != nil {
-		return remoteError{err}
+// ensureCheckoutIsOpen repeats an open of the state that has failed, and finishes an interrupted claim.
+func (c *namespaceChange) ensureCheckoutIsOpen() error {
+	if c.local != nil {
+		return nil
 	}
-	f.overlay.AddChanges(changed)
-	for path := range changed.ClaimedFiles {
-		if claimed := f.findNode(path); claimed != nil && claimed.entry != nil && path != claim.DeletedPath {
-			info, err := f.root.Lstat(path)
-			if err != nil {
-				return err
-			}
-			f.convertToLocal(claimed, path, object{info: info})
-		}
+	previous, wasUnloaded := c.overlay, c.overlayError != nil
+	if err := c.openCheckout(); err != nil {
+		return convertStateError(err)
+	} else if wasUnloaded {
+		go c.revalidateNodes(previous.Position, previous.ClaimedDirectories) // it waits for the directory's lock, which this request holds
 	}
 	return nil
 }
 
-// claimDirectory makes a directory of the view local, and also claims claim, whose paths are inside it.
-func (f *fileSystem) claimDirectory(directory string, claim checkout.Claim) error {
-	claim.Paths = append(claim.Paths, directory)
-	if err := f.applyClaim(claim); err != nil || directory == "" {
+// runLocked calls operation with the mutex held, and again after it has loaded each listing that operation lacks.
+func (c *namespaceChange) runLocked(operation func() error) error {
+	for {
+		c.mutex.Lock()
+		err := operation()
+		c.mutex.Unlock()
+		missing, isMissing := errors.AsType[*missingListingError](err)
+		if !isMissing {
+			return err
+		} else if err := missing.loadListing(c.ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *namespaceChange) applyClaim(claim checkout.Claim) error {
+	if err := c.ensureCheckoutIsOpen(); err != nil {
 		return err
 	}
-	return localfs.CreateDirectories(f.root, directory)
+	c.mutex.Lock()
+	c.isClaiming = true
+	c.mutex.Unlock()
+	changed, err := c.local.ApplyClaim(c.ctx, c.tree, claim)
+	if errors.Is(err, checkout.ErrClaimInterrupted) {
+		c.closeCheckout()
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.overlay.AddChanges(changed)
+	c.tree.PinCachedListings(maps.Keys(changed.ClaimedDirectories))
+	for path := range changed.ClaimedFiles {
+		if claimed := c.findNode(path); claimed != nil && claimed.entry != nil && path != claim.DeletedPath {
+			if info, statErr := c.root.Lstat(path); statErr == nil && !c.reconcileNode(claimed, path, object{info: info}) {
+				c.queueInvalidation(c.findNode(localfs.GetParentPath(path)), claimed.name)
+			}
+		}
+	}
+	c.isClaiming = false
+	return convertStateError(err)
 }
 
 // claimNode makes a lazy file or directory local.
-func (f *fileSystem) claimNode(id uint64) error {
+func (f *fileSystem) claimNode(header *fuse.InHeader) error {
 	f.mutex.Lock()
-	claimed := f.nodes[id]
+	claimed := f.nodes[header.NodeId]
+	path, _ := claimed.getPath()
 	isLocalFile := claimed.backingInode != 0
 	f.mutex.Unlock()
-	if isLocalFile {
+	if isProtectedPath(path) {
+		return syscall.EPERM
+	} else if isLocalFile {
 		return nil
 	}
-	return f.changeNamespace(func() error {
-		path, err := f.getNodePath(id)
+	return f.changeNamespace(header.Pid, func(change *namespaceChange) error {
+		err := change.runLocked(func() (err error) {
+			if err = f.verifyNode(claimed); err == nil {
+				path, err = claimed.getPath()
+			}
+			return err
+		})
 		switch {
 		case err != nil:
 			return err
-		case isLockPath(path):
-			return syscall.EPERM
 		case claimed.directory != nil:
-			return f.claimDirectory(path, checkout.Claim{})
+			return change.applyClaim(checkout.Claim{Directory: path})
 		}
-		return f.applyClaim(checkout.Claim{Paths: []string{path}})
+		return change.applyClaim(checkout.Claim{Paths: []string{path}})
 	})
 }
 
@@ -115,21 +148,28 @@ type child struct {
 
 func (c *child) getNode() *node { return c.parent.directory.children[c.name] }
 
-func (f *fileSystem) findChild(parentID uint64, name string) (found child, _ error) {
-	err := f.runLocked(func() (err error) {
-		found = child{parent: f.nodes[parentID], name: name}
+// findChild fails with ESTALE if the kernel has checked the request against an entry that a command has changed.
+// Another regular file in its place is acceptable for a request that removes it, and then has no node.
+func (c *namespaceChange) findChild(parentID uint64, name string, isRemoved bool) (found child, _ error) {
+	err := c.runLocked(func() (err error) {
+		found = child{parent: c.nodes[parentID], name: name}
 		if found.path, err = found.parent.getChildPath(name); err != nil {
 			return syscall.ENOENT
-		} else if found.path == localfs.StateDirectory || isLockPath(found.path) {
+		} else if isProtectedPath(found.path) && (!isRemoved || found.path != statedb.GenerationFile) { // an error may advise its deletion
 			return syscall.EPERM
 		}
-		found.object, err = f.findObject(found.path)
-		// The kernel has not yet been told what a command has changed.
-		if err == nil && found.isAbsent() != (found.getNode() == nil) && !isStatePath(found.path) {
-			found.getNode().detach()
-			return syscall.ESTALE
+		if found.object, err = c.findObject(found.path); err != nil || isStatePath(found.path) {
+			return err
 		}
-		return err
+		cached := found.getNode()
+		if cached == nil && found.isAbsent() || cached != nil && c.reconcileNode(cached, found.path, found.object) {
+			return nil
+		}
+		c.queueInvalidation(found.parent, name)
+		if isRemoved && !found.isDirectory() && (cached == nil || cached.directory == nil) {
+			return nil
+		}
+		return syscall.ESTALE
 	})
 	return found, err
 }
@@ -146,15 +186,18 @@ func (f *fileSystem) withParentDescriptor(childPath string, operation func(descr
 
 // createChild calls create with the mutex held. It then sets permissions, which the mount's umask may have reduced, unless they are 0.
 func (f *fileSystem) createChild(
-	parentID uint64, name string, permissions uint32, out *fuse.EntryOut, create func(descriptor int, name string) error,
+	header *fuse.InHeader, name string, permissions uint32, out *fuse.EntryOut, create func(descriptor int, name string) error,
 ) error {
-	return f.changeNamespace(func() error {
-		created, err := f.findChild(parentID, name)
+	return f.changeNamespace(header.Pid, func(change *namespaceChange) error {
+		created, err := change.findChild(header.NodeId, name, false)
 		if err == nil && !created.isAbsent() {
 			err = syscall.EEXIST
 		}
 		if err == nil {
-			err = f.claimDirectory(localfs.GetParentPath(created.path), checkout.Claim{})
+			err = change.applyClaim(checkout.Claim{Directory: localfs.GetParentPath(created.path)})
+		}
+		if err == nil {
+			err = change.resetStaleBase(created.path, nil)
 		}
 		if err != nil {
 			return err
@@ -179,7 +222,7 @@ func (f *fileSystem) createChild(
 
 func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	handle := &fileHandle{isWritable: isWritable(in.Flags)}
-	err := f.createChild(in.NodeId, name, in.Mode, &out.EntryOut, func(parent int, name string) error {
+	err := f.createChild(&in.InHeader, name, in.Mode, &out.EntryOut, func(parent int, name string) error {
 		descriptor, err := unix.Openat(parent, name, getBackingFlags(in.Flags)|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, in.Mode&0o7777)
 		handle.file = os.NewFile(uintptr(descriptor), name)
 		return err
@@ -192,12 +235,13 @@ func (f *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, o
 	defer f.mutex.Unlock()
 	handle.node = f.nodes[out.NodeId]
 	f.addFileHandle(&out.OpenOut, handle)
+	f.noteTemporaryFile(handle.node, in.Pid)
 	return fuse.OK
 }
 
 func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
 	backingMode := in.Mode | syscall.S_IRWXU
-	err := f.createChild(in.NodeId, name, backingMode, out, func(parent int, name string) error {
+	err := f.createChild(&in.InHeader, name, backingMode, out, func(parent int, name string) error {
 		return unix.Mkdirat(parent, name, backingMode)
 	})
 	if err != nil {
@@ -212,13 +256,13 @@ func (f *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out
 }
 
 func (f *fileSystem) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.convertError(f.createChild(in.NodeId, name, in.Mode, out, func(parent int, name string) error {
+	return f.convertError(f.createChild(&in.InHeader, name, in.Mode, out, func(parent int, name string) error {
 		return unix.Mknodat(parent, name, in.Mode, int(in.Rdev))
 	}))
 }
 
 func (f *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	return f.convertError(f.createChild(header.NodeId, name, 0, out, func(parent int, name string) error {
+	return f.convertError(f.createChild(header, name, 0, out, func(parent int, name string) error {
 		return unix.Symlinkat(target, parent, name)
 	}))
 }
@@ -228,9 +272,9 @@ func (f *fileSystem) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut)
 	return fuse.EPERM
 }
 
-func (f *fileSystem) checkDirectoryIsEmpty(path string) error {
-	return f.runLocked(func() error {
-		names, err := f.listNames(path)
+func (c *namespaceChange) checkDirectoryIsEmpty(path string) error {
+	return c.runLocked(func() error {
+		names, err := c.listNames(path)
 		if err == nil && len(names) > 0 {
 			return syscall.ENOTEMPTY
 		}
@@ -239,24 +283,34 @@ func (f *fileSystem) checkDirectoryIsEmpty(path string) error {
 }
 
 // removeChild downloads nothing: the record of a lazy file without a local file is its deletion.
-func (f *fileSystem) removeChild(parentID uint64, name string) error {
-	removed, err := f.findChild(parentID, name)
+func (c *namespaceChange) removeChild(parentID uint64, name string) error {
+	removed, err := c.findChild(parentID, name, true)
 	if err == nil && removed.isAbsent() {
 		err = syscall.ENOENT
 	} else if err == nil && removed.isDirectory() {
-		err = f.checkDirectoryIsEmpty(removed.path)
+		err = c.checkDirectoryIsEmpty(removed.path)
 	}
 	if err == nil && removed.isLazyFile() {
-		err = f.claimDirectory(localfs.GetParentPath(removed.path), checkout.Claim{DeletedPath: removed.path})
+		err = c.removeLazyFile(removed.path)
 	} else if err == nil && removed.entry != nil {
-		err = f.claimDirectory(removed.path, checkout.Claim{}) // a command has claimed its last lazy file
+		err = c.applyClaim(checkout.Claim{Directory: removed.path}) // a command has claimed its last lazy file
 	}
 	if err != nil {
 		return err
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return f.removeNode(removed.getNode(), func() error { return ignoreAbsence(f.root.Remove(removed.path)) })
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.removeNode(removed.getNode(), func() error { return ignoreAbsence(c.root.Remove(removed.path)) })
+}
+
+// removeLazyFile succeeds if the deletion is committed, whatever fails afterwards.
+func (c *namespaceChange) removeLazyFile(path string) error {
+	directory := localfs.GetParentPath(path)
+	if err := c.applyClaim(checkout.Claim{Directory: directory, DeletedPath: path}); !c.overlay.IsClaimed(path) {
+		return err
+	}
+	_ = c.root.Chtimes(getRootName(directory), time.Time{}, time.Now())
+	return nil
 }
 
 // removeNode calls remove, which deletes or replaces the backing file of removed. That may be nil.
@@ -275,7 +329,8 @@ func (f *fileSystem) removeNode(removed *node, remove func() error) error {
 }
 
 func (f *fileSystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return f.convertError(f.changeNamespace(func() error { return f.removeChild(header.NodeId, name) }))
+	remove := func(change *namespaceChange) error { return change.removeChild(header.NodeId, name) }
+	return f.convertError(f.changeNamespace(header.Pid, remove))
 }
 
 func (f *fileSystem) Rmdir(cancel <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
@@ -286,18 +341,21 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	return f.convertError(f.changeNamespace(func() error {
-		source, sourceErr := f.findChild(in.NodeId, oldName)
-		target, targetErr := f.findChild(in.Newdir, newName)
-		err := errors.Join(sourceErr, targetErr)
+	return f.convertError(f.changeNamespace(in.Pid, func(change *namespaceChange) error {
+		source, sourceErr := change.findChild(in.NodeId, oldName, false)
+		target, targetErr := change.findChild(in.Newdir, newName, in.Flags == 0)
+		err := cmp.Or(sourceErr, targetErr)
 		if err == nil && target.isDirectory() && in.Flags&unix.RENAME_EXCHANGE == 0 {
-			err = f.checkDirectoryIsEmpty(target.path)
+			err = change.checkDirectoryIsEmpty(target.path)
 		}
 		if err == nil {
-			err = f.claimTree(source)
+			err = change.claimTree(source)
 		}
 		if err == nil {
-			err = f.claimTree(target)
+			err = change.claimTree(target)
+		}
+		if err == nil {
+			err = change.resetStaleBase(target.path, &source)
 		}
 		if err != nil {
 			return err
@@ -307,28 +365,32 @@ func (f *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 }
 
 // claimTree makes local the directory that holds root, and every file at or below root.
-func (f *fileSystem) claimTree(root child) error {
+func (c *namespaceChange) claimTree(root child) error {
 	if !root.isDirectory() || root.isLazyFile() {
-		return f.claimDirectory(localfs.GetParentPath(root.path), checkout.Claim{Paths: []string{root.path}})
+		return c.applyClaim(checkout.Claim{Directory: localfs.GetParentPath(root.path), Paths: []string{root.path}})
+	} else if err := c.ensureCheckoutIsOpen(); err != nil {
+		return err
 	}
 	var paths []string
-	if entry, err := f.tree.FindEntry(f.ctx, root.path); err != nil {
-		return remoteError{err}
-	} else if f.overlay.IsLazy(entry) {
-		files, err := f.tree.ListFiles(f.ctx, root.path)
+	if entry, err := c.tree.FindEntry(c.ctx, root.path); err != nil {
+		return newRemoteError(err)
+	} else if c.overlay.IsLazy(entry) {
+		files, err := c.tree.ListFiles(c.ctx, root.path)
 		if err != nil {
-			return remoteError{err}
+			return newRemoteError(err)
 		}
 		for _, file := range files {
-			paths = append(paths, file.Path)
+			if !c.overlay.IsClaimed(file.Path) {
+				paths = append(paths, file.Path)
+			}
 		}
 	}
 	for batch := range slices.Chunk(paths, maxClaimPaths) {
-		if err := f.applyClaim(checkout.Claim{Paths: batch}); err != nil {
+		if err := c.applyClaim(checkout.Claim{Paths: batch}); err != nil {
 			return err
 		}
 	}
-	return f.claimDirectory(root.path, checkout.Claim{})
+	return c.applyClaim(checkout.Claim{Directory: root.path})
 }
 
 func (f *fileSystem) renameChild(source, target child, flags uint) error {

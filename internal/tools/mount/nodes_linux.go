@@ -16,13 +16,20 @@ const maxAbsentNames = 256
 
 // node is an inode that the kernel holds. A file that a command replaces gets a new node, so its readers keep the old content.
 type node struct {
-	id, lookupCount uint64
+	// number is the inode number that programs see.
+	id, number, lookupCount uint64
 	// parent is nil for the root, and for a node that has left the tree.
 	parent *node
 	name   string
 	// entry is set for a lazy file, and backingInode for a local one.
 	entry        *client.Entry
 	backingInode uint64
+	// position is the last one at which entry was known to be the stored file.
+	position uint64
+	// isOutdated means that a command has replaced or deleted the file.
+	isOutdated bool
+	// reads is nil until the file is opened for reading.
+	reads *nodeReads
 	// directory is set for a directory.
 	directory *directoryNode
 	handles   []*fileHandle
@@ -34,6 +41,8 @@ type directoryNode struct {
 	children map[string]*node
 	// absentNames are the negative entries that the kernel may have cached.
 	absentNames map[string]bool
+	// wasLocal means that the backing directory had it at the last revalidation.
+	wasLocal bool
 	// deniedPermissions are the owner's bits that a program has cleared. Only the kernel enforces
 	// them, and the backing directory keeps them, because a claim has to create files in it.
 	deniedPermissions uint32
@@ -57,7 +66,10 @@ func (n *node) getPath() (string, error) {
 
 func (n *node) getChildPath(name string) (string, error) {
 	path, err := n.getPath()
-	return localfs.JoinPath(path, name), err
+	if err != nil {
+		return "", err
+	}
+	return localfs.JoinPath(path, name), nil
 }
 
 // matchesObject reports whether the kernel's cache of n is valid for found.
@@ -79,15 +91,6 @@ func (n *node) getOpenFile() *os.File {
 		}
 	}
 	return n.removedFile
-}
-
-func (n *node) hasWriter() bool {
-	for _, handle := range n.handles {
-		if handle.isWritable {
-			return true
-		}
-	}
-	return false
 }
 
 // detach accepts the nil node.
@@ -124,22 +127,24 @@ func (d *directoryNode) rememberAbsentName(name string) {
 	d.absentNames[name] = true
 }
 
-// nodeTable holds the nodes by ID. IDs are never reused, and are also the inode numbers.
+// nodeTable holds the nodes by ID. IDs are never reused.
 type nodeTable struct {
 	nodes  map[uint64]*node
 	lastID uint64
 	// directoryCount leaves out the root.
 	directoryCount int
+	inodeNumbers
 }
 
 func newNodeTable() nodeTable {
-	root := &node{id: fuse.FUSE_ROOT_ID, directory: &directoryNode{children: map[string]*node{}}}
-	return nodeTable{nodes: map[uint64]*node{root.id: root}, lastID: root.id}
+	root := &node{id: fuse.FUSE_ROOT_ID, number: fuse.FUSE_ROOT_ID, directory: &directoryNode{children: map[string]*node{}}}
+	numbers := inodeNumbers{map[childKey]evictedNode{}, map[uint64]bool{}}
+	return nodeTable{nodes: map[uint64]*node{root.id: root}, lastID: root.id, inodeNumbers: numbers}
 }
 
-func (t *nodeTable) addNode(parent *node, name string, found object) *node {
+func (t *nodeTable) addNode(parent *node, name string, found object, position uint64) *node {
 	t.lastID++
-	added := &node{id: t.lastID}
+	added := &node{id: t.lastID, position: position}
 	switch {
 	case found.isDirectory():
 		added.directory = &directoryNode{children: map[string]*node{}}
@@ -150,6 +155,7 @@ func (t *nodeTable) addNode(parent *node, name string, found object) *node {
 		added.entry = &found.entry.Entry
 	}
 	added.attach(parent, name)
+	t.assignNumber(added)
 	t.nodes[added.id] = added
 	return added
 }
@@ -157,6 +163,9 @@ func (t *nodeTable) addNode(parent *node, name string, found object) *node {
 // findNode returns nil if the kernel does not hold path.
 func (t *nodeTable) findNode(path string) *node {
 	current := t.nodes[fuse.FUSE_ROOT_ID]
+	if path == "" {
+		return current
+	}
 	for name := range strings.SplitSeq(path, "/") {
 		if current == nil || current.directory == nil {
 			return nil
@@ -166,9 +175,25 @@ func (t *nodeTable) findNode(path string) *node {
 	return current
 }
 
+func (t *nodeTable) listDirectoryPaths() []string {
+	var paths []string
+	for pending := []*node{t.nodes[fuse.FUSE_ROOT_ID]}; len(pending) > 0; pending = pending[1:] {
+		if path, err := pending[0].getPath(); err == nil && !isStatePath(path+"/") {
+			paths = append(paths, path)
+		}
+		for _, child := range pending[0].directory.children {
+			if child.directory != nil {
+				pending = append(pending, child)
+			}
+		}
+	}
+	return paths
+}
+
 func (t *nodeTable) forgetNode(id, lookupCount uint64) {
 	if forgotten := t.nodes[id]; forgotten != nil && id != fuse.FUSE_ROOT_ID {
 		if forgotten.lookupCount -= lookupCount; forgotten.lookupCount == 0 {
+			t.rememberNumber(forgotten)
 			forgotten.detach()
 			forgotten.removedFile.Close()
 			if delete(t.nodes, id); forgotten.directory != nil {

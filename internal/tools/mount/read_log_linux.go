@@ -17,16 +17,16 @@ type readLog struct {
 	// isLogged holds the hashes of the paths in file and in pending.
 	isLogged map[uint64]struct{}
 	pending  []byte
-	// heldPaths were read during a command, which may delete the log.
-	heldPaths map[string]struct{}
 }
 
-// holdPath is addPath during a command.
-func (l *readLog) holdPath(path string) {
-	if l.heldPaths == nil {
-		l.heldPaths = map[string]struct{}{}
+// recordPath logs path. During a command, a save may rename the log at any time, and then may not see path in it.
+func (l *readLog) recordPath(path string, isCommandRunning bool) error {
+	for {
+		l.addPath(path)
+		if err := l.flush(); err != nil || !isCommandRunning || !l.detectRotation() {
+			return err
+		}
 	}
-	l.heldPaths[path] = struct{}{}
 }
 
 func (l *readLog) addPath(path string) {
@@ -58,14 +58,12 @@ func (l *readLog) flush() (err error) {
 	return nil
 }
 
-// finishCommand starts a new log after a save. The reads during that save belong to the new one.
-func (l *readLog) finishCommand() {
-	if l.file != nil && !localfs.HasPath(l.root, checkout.ReadLogPath) {
-		l.file.Close()
-		l.file, l.isLogged = nil, nil
+// detectRotation starts a new log if a save has taken the file.
+func (l *readLog) detectRotation() bool {
+	if l.file == nil || localfs.HasPath(l.root, checkout.ReadLogPath) {
+		return false
 	}
-	for path := range l.heldPaths {
-		l.addPath(path)
-	}
-	l.heldPaths = nil
+	l.file.Close()
+	l.file, l.isLogged = nil, nil
+	return true
 }

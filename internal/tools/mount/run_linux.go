@@ -20,6 +20,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pathrules"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/storedtree"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -51,8 +52,12 @@ func Run(ctx context.Context, directory string, options Options) error {
 	if err != nil {
 		return err
 	}
-	defer store.Close()
-	files, err := newFileSystem(ctx, backing, store, options)
+	connection := storedtree.NewConnection(store, func() (*client.Client, error) {
+		store, _, err := options.Connect(nil)
+		return store, err
+	})
+	defer func() { connection.GetClient().Close() }()
+	files, err := newFileSystem(ctx, backing, connection, options)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -23,6 +24,8 @@ type view struct {
 	root    *os.Root
 	overlay *checkout.Overlay
 	tree    *storedtree.Tree
+	// overlayError is set while overlay may be older than the backing directory.
+	overlayError error
 	// umask and owner make a lazy file look like the local one that a claim creates.
 	umask uint32
 	owner fuse.Owner
@@ -37,6 +40,16 @@ type missingListingError struct {
 func (e *missingListingError) Error() string {
 	return "the listing of " + e.directory + " is not cached"
 }
+
+func (e *missingListingError) loadListing(ctx context.Context) error {
+	_, err := e.tree.ListDirectory(ctx, e.directory)
+	return newRemoteError(err)
+}
+
+// overlayError says that the state did not open after a command had changed the tree. Only local files are known.
+type overlayError struct{ remoteError }
+
+func (e overlayError) Unwrap() error { return e.remoteError }
 
 // object is what a view has at a path: a local file, a lazy one, or nothing.
 type object struct {
@@ -55,6 +68,13 @@ func (o object) isLazyFile() bool { return o.entry != nil && !o.entry.IsDirector
 
 // isStatePath reports whether commands change path without telling the kernel.
 func isStatePath(path string) bool { return strings.HasPrefix(path, localfs.StateDirectory+"/") }
+
+// isProtectedPath reports whether path is the state directory, or a file in it that only commands may change.
+// Other names stay free, for an editor's temporary files.
+func isProtectedPath(path string) bool {
+	name, _, _ := strings.Cut(strings.TrimPrefix(path, localfs.StateDirectory+"/"), "/")
+	return path == localfs.StateDirectory || isLockPath(path) || isStatePath(path) && checkout.IsStateFileName(name)
+}
 
 func isLockPath(path string) bool {
 	return path == mountlock.WriteLockPath || path == mountlock.ReadLockPath
@@ -111,8 +131,10 @@ func (d viewDirectory) close() {
 }
 
 func (d viewDirectory) getListing() (storedtree.Listing, error) {
-	if d.overlay.ClaimedDirectories[d.path] || isStatePath(d.path+"/") {
+	if isStatePath(d.path + "/") {
 		return nil, nil
+	} else if d.overlayError != nil || d.overlay.ClaimedDirectories[d.path] {
+		return nil, d.overlayError
 	}
 	listing, isCached := d.tree.GetCachedListing(d.path)
 	if !isCached {
@@ -194,7 +216,7 @@ func (v *view) fillAttributes(attributes *fuse.Attr, current *node, found object
 		attributes.SetTimes(&modificationTime, &modificationTime, &modificationTime)
 	}
 	// One link tells find(1) that the number of subdirectories is unknown.
-	if attributes.Ino = current.id; current.directory != nil {
+	if attributes.Ino = current.number; current.directory != nil {
 		attributes.Nlink = 1
 		attributes.Mode &^= current.directory.deniedPermissions
 	}

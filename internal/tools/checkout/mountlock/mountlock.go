@@ -1,8 +1,7 @@
 // Package mountlock gives a command the backing directory of a mount.
 //
-// The mount serves two virtual files. While one is open, the mount has closed the checkout's state, and delays
-// every change of its namespace. An fsync ends that, and returns once the mount shows the command's result.
-// A kill ends it too.
+// The mount serves two virtual files. While one is open, no other command runs. The command sets its Access with an ioctl,
+// which holds no lock of the kernel. A kill ends both.
 package mountlock
 
 import (
@@ -12,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
@@ -24,6 +25,27 @@ const (
 	// BackingPath is below the mount, so it is visible only while the directory is not mounted.
 	BackingPath = localfs.StateDirectory + "/backing"
 )
+
+// Access is what a command may do in the backing directory.
+type Access int
+
+const (
+	// AccessNone restricts no program.
+	AccessNone Access = iota
+	// AccessState lets the command use the state and read the files. The mount has closed the state, and delays claims and changes of names.
+	AccessState
+	// AccessTree also lets it change the files. The mount delays lookups and opens too.
+	AccessTree
+)
+
+// The requests of ioctl(2) on a lock file. Their arguments are an Access and a position.
+const (
+	RequestSetAccess       = 'C'<<8 | 1
+	RequestPreparePosition = 'C'<<8 | 2
+)
+
+// contentFormat starts with a word that makes a command without ioctls fail.
+const contentFormat = "ioctl %s %d\n"
 
 // Lock is an open lock file, and the backing directory that it names.
 type Lock struct{ file, backing *os.File }
@@ -40,21 +62,22 @@ func FormatContent(backing *os.File) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fmt.Appendf(nil, "/proc/%d/fd/%d %d\n", os.Getpid(), backing.Fd(), localfs.GetInode(info)), nil
+	return fmt.Appendf(nil, contentFormat, fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), backing.Fd()), localfs.GetInode(info)), nil
 }
 
 // Acquire opens lockPath in the mount at directory.
 func Acquire(directory, lockPath string) (*Lock, error) {
 	file, err := os.Open(filepath.Join(directory, lockPath))
 	if errors.Is(err, syscall.EBUSY) {
-		return nil, fmt.Errorf("another command or a transfer holds the lock of the mount %s; run the command again", directory)
+		return nil, fmt.Errorf("another command holds the lock of the mount %s; run the command again", directory)
 	} else if err != nil {
 		return nil, err
 	}
 	backing, err := openBackingDirectory(file)
 	if err != nil {
 		file.Close()
-		return nil, fmt.Errorf("open the backing directory of the mount %s, which needs its user and its PID namespace: %w", directory, err)
+		return nil, fmt.Errorf("open the backing directory of the mount %s, which needs its release, user and PID namespace: %w",
+			directory, err)
 	}
 	return &Lock{file, backing}, nil
 }
@@ -64,7 +87,7 @@ func openBackingDirectory(lockFile io.Reader) (*os.File, error) {
 	var inode uint64
 	content, err := io.ReadAll(lockFile)
 	if err == nil {
-		_, err = fmt.Sscan(string(content), &path, &inode)
+		_, err = fmt.Sscanf(string(content), contentFormat, &path, &inode)
 	}
 	if err != nil {
 		return nil, err
@@ -82,17 +105,39 @@ func openBackingDirectory(lockFile io.Reader) (*os.File, error) {
 // GetBackingDirectory returns a path that is valid until Release, even if the mount's process ends.
 func (l *Lock) GetBackingDirectory() string { return localfs.GetDescriptorPath(l.backing) }
 
-// Release accepts the nil Lock, and may be called again.
-func (l *Lock) Release() error {
-	if l == nil || l.file == nil {
+// SetAccess waits for the running changes of programs. AccessNone returns once the mount shows the command's result.
+func (l *Lock) SetAccess(access Access) error {
+	err := l.sendRequest(RequestSetAccess, int(access))
+	// A mount that has ended shows the result when it starts again.
+	if access == AccessNone && errors.Is(err, errMountEnded) {
 		return nil
 	}
-	err := l.file.Sync()
-	l.file.Close()
-	l.file = nil
-	// A mount that has ended shows the result when it starts again.
+	return err
+}
+
+// PreparePosition lets the mount fetch the listings that it needs to show position.
+func (l *Lock) PreparePosition(position uint64) error {
+	return l.sendRequest(RequestPreparePosition, int(position))
+}
+
+var errMountEnded = errors.New("the mount has ended; run `cutlog mount` again, enter the directory again, and repeat the command")
+
+func (l *Lock) sendRequest(request uint, argument int) error {
+	err := unix.IoctlSetInt(int(l.file.Fd()), request, argument)
 	if errors.Is(err, syscall.ENOTCONN) || errors.Is(err, syscall.ECONNABORTED) {
-		err = nil
+		return errMountEnded
+	} else if err != nil {
+		return fmt.Errorf("request to the mount, which prints the cause: %w", err)
 	}
-	return errors.Join(err, l.backing.Close())
+	return nil
+}
+
+// Release may be called again.
+func (l *Lock) Release() error {
+	if l.file == nil {
+		return nil
+	}
+	l.file.Close() // it fails if the mount has ended
+	l.file = nil
+	return l.backing.Close()
 }

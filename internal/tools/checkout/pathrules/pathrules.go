@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"path"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
 	"github.com/civet-labs/cutlog/internal/model/gitignore"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
@@ -105,8 +107,10 @@ func New(readFile FileReader, excludes []byte) *Rules {
 // NewStored returns the rules of the store's tree at position.
 func NewStored(ctx context.Context, store *client.Client, position uint64) *Rules {
 	return New(func(path string) ([]byte, error) {
-		contents, err := ReadStoredFiles(ctx, store, position, []string{path})
-		return []byte(contents[path]), err
+		return deferredread.Read(ctx, fmt.Sprintln("rules", position, path), func(ctx context.Context) ([]byte, error) {
+			contents, err := ReadStoredFiles(ctx, store, position, []string{path})
+			return []byte(contents[path]), err
+		})
 	}, nil)
 }
 

@@ -49,8 +49,13 @@ func Open(root *os.Root, isUnused func() bool) (*Database, error) {
 	return d, err
 }
 
-// Close releases the lock. It may be called again.
-func (d *Database) Close() error { return d.bolt.Close() }
+// Close releases the lock. It may be called again, and accepts the nil Database.
+func (d *Database) Close() error {
+	if d == nil {
+		return nil
+	}
+	return d.bolt.Close()
+}
 
 // View runs read in a transaction.
 func (d *Database) View(read func(*bbolt.Tx) error) error { return d.runTransaction(d.bolt.View, read) }

@@ -32,7 +32,7 @@ func (t *Tree) ReadContent(ctx context.Context, entry *client.Entry) ([]byte, er
 			return content, nil
 		}
 	}
-	if content, isCached := t.cache.ReadContent(MakeCacheKey(t.store, entry), entry.Size); isCached {
+	if content, isCached := t.cache.ReadContent(MakeCacheKey(t.connection.GetClient(), entry), entry.Size); isCached {
 		return content, nil
 	}
 	if len(chunk) > 0 {
@@ -80,14 +80,16 @@ func (t *Tree) loadChunk(ctx context.Context, chunk Listing) (map[string][]byte,
 // fetchContents also returns the contents that precede an error.
 func (t *Tree) fetchContents(ctx context.Context, entries []client.Entry) (map[string][]byte, error) {
 	contents := map[string][]byte{}
-	var items []contentcache.Item
-	for file, err := range t.store.ReadEntries(ctx, slices.Values(entries)) {
-		if err != nil {
-			return contents, err
+	return contents, t.connection.runRead(func(store *client.Client) error {
+		var items []contentcache.Item
+		for file, err := range store.ReadEntries(ctx, slices.Values(entries)) {
+			if err != nil {
+				return err
+			}
+			contents[file.Path] = file.Content
+			items = append(items, contentcache.Item{Key: MakeCacheKey(store, &file.Entry), Content: file.Content})
 		}
-		contents[file.Path] = file.Content
-		items = append(items, contentcache.Item{Key: MakeCacheKey(t.store, &file.Entry), Content: file.Content})
-	}
-	t.cache.AddItems(items)
-	return contents, nil
+		t.cache.AddItems(items)
+		return nil
+	})
 }

@@ -20,10 +20,8 @@ func TestFileThatIsReadAgainDuringASaveEntersTheNextLog(t *testing.T) {
 	log.addPath("read-once")
 	require.NoError(t, log.flush())
 
-	log.holdPath("read-again")
 	require.NoError(t, root.Remove(checkout.ReadLogPath))
-	log.finishCommand()
-	require.NoError(t, log.flush())
+	require.NoError(t, log.recordPath("read-again", true))
 	defer log.file.Close()
 	content, err := root.ReadFile(checkout.ReadLogPath)
 	require.NoError(t, err)
