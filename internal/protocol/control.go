@@ -104,6 +104,8 @@ type ControlRequest struct {
 	Nodes []cluster.Node
 	// ShardMembers names three log servers, spares or entries of Nodes, that form a new shard.
 	ShardMembers []string
+	// Witness is what the node of a RejoinNode has seen committed.
+	Witness WitnessReport
 }
 
 // Code implements codec.Value.
@@ -116,6 +118,7 @@ func (r *ControlRequest) Code(c *codec.Coder) {
 	c.Bool(&r.RefusesLoss)
 	codec.Values(c, &r.Nodes)
 	codec.Slice(c, &r.ShardMembers, (*codec.Coder).String)
+	r.Witness.Code(c)
 }
 
 // Tag is a name for a published position.

@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
@@ -40,3 +41,12 @@ func (m *SlotChunk) Code(c *codec.Coder) {
 
 // GetPayloadSize implements Sized.
 func (m *SlotChunk) GetPayloadSize() int { return len(m.Data) }
+
+// ReadCachedPartCall asks an indexer for the content of one put, from its own tables alone.
+var ReadCachedPartCall = defineCall[VerifyContent, CachedPart](47, "ReadCachedPart", getPageProfile)
+
+// CachedPart has a nil Part if the indexer lacks the content.
+type CachedPart struct{ Part *content.Part }
+
+// Code implements codec.Value.
+func (m *CachedPart) Code(c *codec.Coder) { codec.Optional(c, &m.Part) }

@@ -1,6 +1,7 @@
 package backups
 
 import (
+	"crypto/rand"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -45,14 +46,8 @@ func TestVerifyFindsAndRepairsCorruptObjects(t *testing.T) {
 // A corrupt manifest hides the files that it names. The rebuild then continues a checkpoint that the first pass has not read.
 func TestVerifyReadsTheCheckpointThatARebuildContinues(t *testing.T) {
 	t.Parallel()
-	const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
 	f := startFixture(t)
-	tables := slices.DeleteFunc(f.saveAndBackUp(2), func(path string) bool {
-		data, err := os.ReadFile(path)
-		require.NoError(t, err)
-		return !strings.HasSuffix(string(data), tableMagic)
-	})
-	require.NotEmpty(t, tables)
+	tables := selectTables(t, f.saveAndBackUp(2))
 	fillWithZeros(t, append(tables, f.saveAndBackUp(1)...))
 	f.backUp("--verify")
 	f.KillAll()
@@ -85,20 +80,7 @@ func TestEmptiedArchiveIsRebuiltOnlyByACommand(t *testing.T) {
 
 func TestBackupFailsUntilAnObjectWithoutACopyIsPutBack(t *testing.T) {
 	t.Parallel()
-	source := startFixture(t)
-	source.saveVersions(3)
-	source.backUp()
-	source.KillAll()
-	// The nodes of a restored cluster have only what they read from its archive.
-	f := &fixture{t: t, archiveDirectory: t.TempDir(), position: 3}
-	f.archiveURL = "file://" + f.archiveDirectory
-	f.Cluster = testcluster.Restore(t, source.archiveURL, "--archive", f.archiveURL, "--sequencers", "1")
-	paths, saved := f.listObjects("packs"), t.TempDir()
-	sortBySize(t, paths)
-	lost := paths[len(paths)-1]
-	f.WaitUntilHealthy()
-	f.backUp()
-	require.NoError(t, os.Rename(lost, filepath.Join(saved, "object")))
+	f, lost, data := loseOnlyCopy(t)
 
 	require.Regexp(t, filepath.Base(lost)+".*no node has a copy", f.runFailingCommand("backup"))
 	require.Regexp(t, filepath.Base(lost)+".*put the object back", f.runFailingCommand("status"))
@@ -106,10 +88,86 @@ func TestBackupFailsUntilAnObjectWithoutACopyIsPutBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, metrics, "\ncutlog_sequencer_archive_damaged 1")
 
-	require.NoError(t, os.Rename(filepath.Join(saved, "object"), lost))
+	require.NoError(t, os.WriteFile(lost, data, 0o600))
 	f.saveVersions(1)
 	f.backUp()
 	f.WaitUntilHealthy()
+}
+
+// The indexers start from the checkpoint, so they have no row that the rebuild needs.
+func TestRebuildReplaysTheRowsThatNoIndexerHas(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	f.saveAndBackUp(2)
+	added := f.saveAndBackUp(3)
+	f.emptySlots(func() {})
+	f.WaitUntilHealthy()
+	for _, path := range selectTables(t, added) {
+		require.NoError(t, os.Remove(path))
+	}
+	f.backUp()
+	f.KillAll()
+	requireRestore(t, f.archiveURL, 5)
+}
+
+func TestAcceptedLossOfAnObjectLeavesAnIntactCheckpoint(t *testing.T) {
+	t.Parallel()
+	f, _, _ := loseOnlyCopy(t)
+	require.Contains(t, f.runFailingCommand("backup"), "`cutlog cluster accept-data-loss archive`")
+	f.Run("cluster", "accept-data-loss", "archive")
+	f.backUp("--verify")
+	require.Contains(t, f.runFailingCommand("cat", "lost"), "content_lost")
+	require.Equal(t, "2", f.Run("cat", "file", "--at", "2"))
+	f.Run("gc", "--before", "3", "--force")
+}
+
+// loseOnlyCopy deletes the object with the content of the path "lost", which precedes two versions of "file".
+// The cluster is a restored one, so its log servers have no record.
+func loseOnlyCopy(t *testing.T) (f *fixture, path string, data []byte) {
+	source, content := startFixture(t), rand.Text()
+	require.Zero(t, source.Invoke(testcluster.Invocation{Arguments: []string{"put", "lost"}, Stdin: content}).ExitCode)
+	source.position++
+	source.backUp()
+	source.saveAndBackUp(2)
+	source.KillAll()
+	f = &fixture{t: t, archiveDirectory: t.TempDir(), position: source.position}
+	f.archiveURL = "file://" + f.archiveDirectory
+	f.Cluster = testcluster.Restore(t, source.archiveURL, "--archive", f.archiveURL, "--sequencers", "1")
+	f.WaitUntilHealthy()
+	f.backUp()
+	f.emptySlots(func() {
+		for _, candidate := range f.listObjects("packs") {
+			if stored, err := os.ReadFile(candidate); err == nil && strings.Contains(string(stored), content) {
+				path, data = candidate, stored
+			}
+		}
+		require.NoError(t, os.Remove(path))
+	})
+	return f, path, data
+}
+
+// emptySlots restarts the indexers without their tables, and calls whileStopped in between.
+func (f *fixture) emptySlots(whileStopped func()) {
+	for _, indexer := range f.ListNodes(cluster.Indexer) {
+		indexer.Kill()
+		require.NoError(f.t, os.RemoveAll(filepath.Join(indexer.DataDirectory, "slots")))
+	}
+	whileStopped()
+	for _, indexer := range f.ListNodes(cluster.Indexer) {
+		indexer.Start()
+	}
+}
+
+// selectTables returns those of paths that have rows or content.
+func selectTables(t *testing.T, paths []string) []string {
+	const tableMagic = "\xf0\x9f\xaa\xb3\xf0\x9f\xaa\xb3"
+	tables := slices.DeleteFunc(paths, func(path string) bool {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return !strings.HasSuffix(string(data), tableMagic)
+	})
+	require.NotEmpty(t, tables)
+	return tables
 }
 
 func sortBySize(t *testing.T, paths []string) {

@@ -172,6 +172,26 @@ func TestUnreachableRecordIsNoLossUntilItsServerIsRemoved(t *testing.T) {
 	requireContent(t, f.Cluster, "kept", keptVersion, kept)
 }
 
+func TestCheckpointCombinesTheCachesOfAGroup(t *testing.T) {
+	f := startLossFixture(t)
+	indexers, contents := f.ListNodes(cluster.Indexer), [][]byte{generateContent(1), generateContent(2)}
+	var versions []uint64
+	for index, content := range contents {
+		indexers[1-index].Stop()
+		versions = append(versions, f.putFile(client.StatusApplied, fmt.Sprint(index), content, 0))
+		requireContent(t, f.Cluster, fmt.Sprint(index), versions[index], content)
+		damageRecords(f.listMembers(), content)
+		indexers[1-index].Start()
+	}
+	f.Run(strings.Fields(acceptanceCommand)...)
+	f.Run("cluster", "set-archive", f.archiveURL)
+	f.Run("backup")
+	emptyIndexers(indexers...)
+	for index, content := range contents {
+		requireContent(t, f.Cluster, fmt.Sprint(index), versions[index], content)
+	}
+}
+
 func TestContentThatOneIndexerHasIsNoLoss(t *testing.T) {
 	for index := range 2 {
 		t.Run(fmt.Sprint("emptied indexer ", index), func(t *testing.T) {

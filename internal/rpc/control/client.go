@@ -175,8 +175,8 @@ func (c *Client) MarkNodesStopped(ctx context.Context, nodes []cluster.Node) err
 }
 
 // RejoinNode gives a new ID to a replaced node, and records that its old one has stopped.
-func (c *Client) RejoinNode(ctx context.Context, replaced cluster.Node) error {
-	_, err := c.changeView(ctx, protocol.RejoinNode, protocol.ControlRequest{Nodes: []cluster.Node{replaced}})
+func (c *Client) RejoinNode(ctx context.Context, replaced cluster.Node, seen protocol.WitnessReport) error {
+	_, err := c.changeView(ctx, protocol.RejoinNode, protocol.ControlRequest{Nodes: []cluster.Node{replaced}, Witness: seen})
 	return err
 }
 

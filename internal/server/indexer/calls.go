@@ -21,6 +21,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	transport.HandleCall(calls, protocol.ReadWinnersCall, auth.Node, redirectIfNotHeld(reader, reader.readWinners))
 	transport.HandleCall(calls, protocol.WaitForTurnCall, auth.Writer, redirectIfNotHeld(reader, newTurnService(lifetime, reader).waitForTurn))
 	transport.HandleCall(calls, protocol.ReadSlotChunkCall, auth.Node, slotcopy.NewServer(lifetime, s.store).ReadChunk)
+	transport.HandleCall(calls, protocol.ReadCachedPartCall, auth.Node, reader.readCachedPart)
 	transport.HandleCall(calls, protocol.VerifyContentCall, auth.Reader, s.verifier.verifyContent)
 	transport.HandleCall(calls, protocol.ReadStateCall, auth.Reader, reader.readState)
 	transport.HandleCall(calls, protocol.ListHistory, auth.Reader, history.ListHistory)

@@ -9,9 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
@@ -20,9 +22,9 @@ import (
 
 // rejoinCluster is for a removed node that serves nothing. If a repair removed it, it gets a new ID, and empties
 // its directory, whose data the drain has proved to be elsewhere. It returns ErrRestartRequired then, and otherwise ErrRemoved.
+// It waits for as long as the leader refuses, because that data may have become the last copy.
 func (p *process) rejoinCluster(ctx context.Context) error {
-	requestContext, cancel := context.WithTimeout(ctx, discoveryTimeout)
-	defer cancel()
+	deadline, lastRefusal := time.Now().Add(discoveryTimeout), ""
 	for delays := retry.NewNetworkBackoff(); ; {
 		view := p.Views.Get()
 		newest, _ := view.FindNodeByName(p.Self.Name)
@@ -32,9 +34,16 @@ func (p *process) rejoinCluster(ctx context.Context) error {
 		case newest.ID != p.Self.ID:
 			return p.adoptID(newest, view)
 		}
-		err := control.NewClient(p.ClientDialer).RejoinNode(requestContext, p.Self)
-		if p.Views.Get() == view && !retry.Sleep(requestContext, delays.NextBackOff()) {
-			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, cmp.Or(err, requestContext.Err()))
+		requestContext, cancel := context.WithDeadline(ctx, deadline)
+		err := control.NewClient(p.ClientDialer).RejoinNode(requestContext, p.Self, p.heartbeats.Witness.GetReport())
+		if cancel(); errors.Is(err, apierror.InvalidArgument) {
+			if deadline = time.Now().Add(discoveryTimeout); lastRefusal != err.Error() {
+				lastRefusal = err.Error()
+				p.Logger.Warn("the node was replaced; it keeps its data, and waits", "cause", lastRefusal)
+			}
+		}
+		if p.Views.Get() == view && (!retry.Sleep(ctx, delays.NextBackOff()) || time.Now().After(deadline)) {
+			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, cmp.Or(err, ctx.Err(), context.DeadlineExceeded))
 		}
 	}
 }

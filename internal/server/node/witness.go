@@ -89,6 +89,9 @@ func (w *Witness) buildReport(historyID string) protocol.WitnessReport {
 	}
 }
 
+// GetReport returns what the node has seen committed.
+func (w *Witness) GetReport() protocol.WitnessReport { return w.buildReport("") }
+
 // AdmitCuts reports whether the sender of cuts is known to agree with what this node has seen. If not, a verdict decides.
 func (w *Witness) AdmitCuts(cuts *protocol.Cuts) bool {
 	w.mutex.Lock()

@@ -65,7 +65,7 @@ func (r logReader) ReadContent(_ context.Context, locators []change.Locator) ([]
 
 func (r logReader) findRecord(locator change.Locator) error {
 	s, missing := r.simulation, &logquery.NoCopyError{Shard: locator.Shard, Cause: logquery.ErrNoCopy}
-	servers := r.views.Get().ListShardServers(locator.Shard)
+	servers, isTrimmed := r.views.Get().ListShardServers(locator.Shard), false
 	for _, id := range servers {
 		server := s.getNode(id)
 		if server.machine == nil || server == s.contents.rebuildingServer {
@@ -74,13 +74,14 @@ func (r logReader) findRecord(locator change.Locator) error {
 		record, err := server.storage.(logStorage).ReadRecord(locator.Segment, locator.Sequence)
 		if err == nil && record.Link.Hash.Matches(locator.RecordHash) {
 			return nil
-		} else if errors.Is(err, logstore.ErrTrimmed) {
-			return logquery.ErrTrimmed
 		}
+		isTrimmed = isTrimmed || errors.Is(err, logstore.ErrTrimmed)
 		missing.LackedBy = append(missing.LackedBy, cluster.ServerBoot{Node: id, Boot: server.boot})
 	}
 	if slices.ContainsFunc(servers, func(id cluster.NodeID) bool { return s.getNode(id).machine == nil }) {
 		return errors.New("a log server is down")
+	} else if isTrimmed {
+		return logquery.ErrTrimmed
 	}
 	return missing
 }

@@ -168,7 +168,12 @@ func (l *contentLoss) loseAfterRemoval() {
 		request, removed := l.stopServer(), l.servers[0]
 		request.RefusesLoss = true
 		l.repeatCommand((*sequencing.Machine).RemoveNode, request, func() bool { return removed.getMember().Removed }, nil)
+		if l.runUntil(l.now + 5*time.Second); removed.getMember().Removed && l.checkpoints.committed.Number != 0 {
+			l.fail("%s is removed, although the archive could not be read", removed.name)
+		}
+		l.archive.failureRate, l.archive.corruptionRate = 0, 1 // reads succeed, and checkpoints still fail
 		l.waitUntil("the successor", l.computeConvergenceTimeout(), l.checkUndisturbed, l.checkNodes)
+		l.archive.failureRate, l.archive.corruptionRate = 1, 0
 		l.servers = filterProcesses(l.listMembers(), func(p *process) bool { return p.shard == removed.shard })
 		l.destroyRecord(position)
 		l.waitForRemedy()

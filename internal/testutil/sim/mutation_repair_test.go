@@ -31,7 +31,8 @@ var scriptedRepairMutations = []mutation{
 	{"a group with one member stays", sequencerDirectory + "reconcile/repair.go", "return isSmallLoss &&", "return false && isSmallLoss &&"},
 	{"a retired shard gets no successor", sequencerDirectory + "reconcile/retirement.go", "plan.view.RetiredShards.Count++", ""},
 	{"a shard is retired without a check of the archive", sequencerDirectory + "reconcile/retirement.go",
-		"isChecked == nil || !isChecked()", "false"},
-	{"a shard is retired despite a damaged archive", sequencerDirectory + "reconcile/retirement.go",
-		`r.State.Damage.Description == "" && !r.State.Damage.IsCopyPending && `, ""},
+		`r.guard.describeWait(abandonment{retiredShard: shard.ID}, cluster.LogServer) != ""`, "false"},
+	{"a shard is retired after a listing", sequencerDirectory + "reconcile/copy_guard.go", " || planned.retiredShard != 0", ""},
+	{"a shard is retired despite a damaged archive", sequencerDirectory + "reconcile/copy_guard.go",
+		"case g.State.Damage.HoldsTrimming():", "case false:"},
 }

@@ -36,7 +36,7 @@ var lastCopyMutations = []mutation{
 	{"last copy: force precedes the recovery", sequencerDirectory + "segments/removal.go", "hasOpenSegment = true", ""},
 	{"last copy: force waits for new segments", sequencerDirectory + "segments/removal.go", " && live.Replicas[index].Boot != 0", ""},
 	{"last copy: force verifies no record", sequencerDirectory + "reconcile/record_verification.go",
-		"case v.isComplete():\n\t\treturn nil", "case true:\n\t\treturn nil"},
+		"case v.isComplete():\n\t\tif", "case true:\n\t\tif"},
 	{"last copy: a verification skips the rest of a range", sequencerDirectory + "reconcile/record_verification.go",
 		"first.First > first.Last {", "true {"},
 	{"last copy: damage in a lost end counts", replicaDirectory + "proof.go", "return s != nil && s.IsLost", "return false && s.IsLost"},

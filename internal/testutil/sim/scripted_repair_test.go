@@ -81,6 +81,14 @@ func TestScriptedRepairReplacesARetiredShard(t *testing.T) {
 
 // The two survivors have the last other copies of the records, and delete them when their shard is retired.
 func TestScriptedRepairRetiresNoShardWhileTheArchiveLacksAnObject(t *testing.T) {
+	requireRebuildBeforeRetirement(t, false)
+}
+
+func TestScriptedRepairRetiresNoShardWhileAnObjectIsCorrupt(t *testing.T) {
+	requireRebuildBeforeRetirement(t, true)
+}
+
+func requireRebuildBeforeRetirement(t *testing.T, isCorrupt bool) {
 	runWithZones(t, 3, func(s *simulation, agent scriptedAgent) {
 		lost := agent.listReplicas()[0]
 		s.startBackup()
@@ -89,7 +97,7 @@ func TestScriptedRepairRetiresNoShardWhileTheArchiveLacksAnObject(t *testing.T) 
 		// The next checkpoint reads no layer of a slot, so only a check finds this loss.
 		index := slices.IndexFunc(entries, func(entry checkpoint.Entry) bool { return entry.Kind == checkpoint.RowLayer })
 		key := listKeys(entries)[index]
-		s.archive.losses[key], s.archive.hasLostObject = objectLoss{since: s.now}, true
+		s.archive.losses[key], s.archive.hasLostObject = objectLoss{s.now, isCorrupt}, true
 		s.scenario.archive.maxLatency = time.Second // so that the leader plans repairs during the rebuild
 		lost.destroy()
 		// Within pollInterval, a rebuild could follow the retirement and hide it.

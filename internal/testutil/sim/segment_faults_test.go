@@ -26,19 +26,23 @@ func runWithNodeCounts(t *testing.T, counts clusterfile.Counts, script func(*sim
 
 func runWithScenario(t *testing.T, counts clusterfile.Counts, configure func(*scenario), script func(*simulation)) {
 	_, err := runSeed(1, nil, func(s *simulation) {
-		s.scenario = scenario{
-			counts: counts, paths: collidingPaths, maxFlushLatency: time.Millisecond,
-			limits: limits{
-				queuedWriteCount: 256, lookupReceiptCount: protocol.MaxReceiptsPerCursor,
-				recentFeedBytes: 128 << 20, blockBytes: 48 << 10, callTimeout: 5 * time.Second,
-			},
-		}
+		s.scenario = newScriptedScenario(counts)
 		configure(&s.scenario)
 		require.NoError(t, s.createCluster())
 		s.isHealed = true
 		script(s)
 	})
 	require.NoError(t, err)
+}
+
+func newScriptedScenario(counts clusterfile.Counts) scenario {
+	return scenario{
+		counts: counts, paths: collidingPaths, maxFlushLatency: time.Millisecond,
+		limits: limits{
+			queuedWriteCount: 256, lookupReceiptCount: protocol.MaxReceiptsPerCursor,
+			recentFeedBytes: 128 << 20, blockBytes: 48 << 10, callTimeout: 5 * time.Second,
+		},
+	}
 }
 
 // The seeds omit this sequence, because it needs more saves than a replica keeps hashes of.

@@ -38,7 +38,7 @@
 //
 // An operator's consent to a loss names a shard, a position, and the boot ID of each of the shard's servers. The leader
 // passes it to a job only after the job has failed on every running member of the group, because one may have the
-// content in its cache.
+// content in its cache. The job itself asks the other running members before it writes a tombstone.
 //
 // # Collection
 //

@@ -18,6 +18,14 @@ func (a *Archiver) hasFailedOnEveryMember(pending *job) bool {
 		!slices.ContainsFunc(a.State.View.GetSlotOwner(pending.Slots.GetFirst()).Members, mayHaveContent)
 }
 
+func (a *Archiver) listOtherRunningMembers(id protocol.JobID, uploader cluster.NodeID) []cluster.NodeID {
+	if id.Kind != protocol.SlotJob {
+		return nil
+	}
+	members := slices.Clone(a.State.View.GetSlotOwner(id.Slots.GetFirst()).Members)
+	return slices.DeleteFunc(members, func(member cluster.NodeID) bool { return member == uploader || a.Peers.IsDown(member) })
+}
+
 func (a *Archiver) selectAcceptedLosses(pending *job) cluster.AcceptedLosses {
 	if !a.hasFailedOnEveryMember(pending) {
 		return nil
@@ -27,7 +35,7 @@ func (a *Archiver) selectAcceptedLosses(pending *job) cluster.AcceptedLosses {
 
 // recordMissingRecord takes a failed result of node. It returns the remedy, or "" if there is none yet.
 func (a *Archiver) recordMissingRecord(failed *job, node cluster.NodeID, result *protocol.ArchiveResult) string {
-	if result.MissingShard == 0 {
+	if _, exists := a.State.View.FindShard(result.MissingShard); !exists { // only the archive had the records of a retired shard
 		return ""
 	}
 	wasPermitted := a.hasFailedOnEveryMember(failed)

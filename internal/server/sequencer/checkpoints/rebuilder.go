@@ -127,7 +127,7 @@ func (a *Archiver) DescribeDamage() string {
 		return a.describeLoss() + "; nothing is trimmed meanwhile"
 	case a.rebuilder.hasFailed():
 		return fmt.Sprintf("%s; nothing is trimmed until it is rebuilt, but %s; start the stopped nodes or put the object back, "+
-			"and run `cutlog backup`; if no node has a copy, resume trimming with `cutlog cluster accept-data-loss %s`",
+			"and run `cutlog backup`; if no node has a copy, give the data up with `cutlog cluster accept-data-loss %s`",
 			a.describeLoss(), a.rebuilder.retry.failure, protocol.ArchiveLossName)
 	}
 	return a.describeLoss() + "; the nodes trim nothing and upload it again, which `cutlog backup` waits for"
@@ -142,5 +142,6 @@ func (c *Controller) PlanDamageAcceptance() (*state.Command, error) {
 	case !damage.IsPermanent && !a.rebuilder.hasFailed():
 		return nil, apierror.New(apierror.InvalidArgument, "no rebuild has failed yet, so the loss may be repairable: %s", a.DescribeDamage())
 	}
+	a.rebuilder.retry.retryAt = 0 // the rebuild may succeed with tombstones
 	return &state.Command{Kind: state.CommandAcceptDamage, Loss: damage.Description}, nil
 }

@@ -25,7 +25,7 @@ const (
 	passTermShift = 32
 )
 
-// scrubber finds lost objects. A check lists the archive: at the start of a term, at each hourly point, and for each backup or retirement.
+// scrubber finds lost objects. A check lists the archive: at the start of a term, at each hourly point, and for each backup or removal.
 // A pass reads every file, and leaves those that fail to the next check, since a deletion may have removed them meanwhile.
 type scrubber struct {
 	archiver *Archiver
@@ -71,7 +71,8 @@ func (s *scrubber) getNextID() uint64 {
 func (s *scrubber) startCheck() {
 	a := s.archiver
 	// A prepared checkpoint may have had its marker before the request, so the pass must include it.
-	isRequested := s.startedID < s.requestedID && !a.hasUnfinishedCommit()
+	// An urgent pass is not restarted, or frequent requests would let none end.
+	isRequested := s.startedID < s.requestedID && !a.hasUnfinishedCommit() && (s.pass == nil || !s.pass.isUrgent)
 	startsPass := isRequested || s.startedID >= s.requestedID && s.pass == nil && a.Now >= s.nextPassAt
 	if s.isCheckCurrent && !startsPass && s.checkedNumber >= s.backupNumber || a.Now < s.retry.retryAt {
 		return
@@ -209,16 +210,39 @@ func (s *scrubber) describeWait(step string) string {
 	return step
 }
 
-// RequestCheck starts a check of a checkpoint that is at least the committed one, or returns nil if it cannot yet.
-// isFinished reports whether State.Damage has the result.
-func (c *Controller) RequestCheck() (isFinished func() bool) {
+// RequestCheck starts a check of the committed checkpoint or a later one. With readsFiles, a pass precedes it.
+// describeWait returns "" once State.Damage has the result.
+func (c *Controller) RequestCheck(readsFiles bool) (describeWait func() string) {
 	a := c.GetArchiver()
-	if a == nil || a.marked.Number < a.State.Committed.Number {
-		return nil
+	if a == nil || a.State.Committed.Number == 0 {
+		return func() string { return "" }
 	}
-	goal, isEmpty := a.scrubber.startedCheckCount+1, a.marked.Number == 0
-	a.scrubber.requestCheck()
-	return func() bool { return isEmpty || a.scrubber.finishedCheckNumber >= goal }
+	s, number := &a.scrubber, a.State.Committed.Number
+	checkGoal, passGoal := s.startedCheckCount+1, uint64(0)
+	return func() string {
+		if readsFiles && passGoal <= s.outdatedID && a.marked.Number >= number {
+			passGoal = s.getNextID()
+			s.requestedID = max(s.requestedID, passGoal)
+		}
+		switch {
+		case a.marked.Number < number || !a.isVerified:
+			return "the archive: " + a.DescribeCheckpointWait()
+		case s.checkedID < passGoal:
+			return s.describePassWait(passGoal)
+		case s.finishedCheckNumber >= checkGoal && s.checkedNumber >= number:
+			return ""
+		case !s.isChecking:
+			s.requestCheck()
+		}
+		return s.describeWait("the listing of the archive")
+	}
+}
+
+func (s *scrubber) describePassWait(goal uint64) string {
+	if pass := s.pass; pass != nil && (pass.id >= goal || pass.isUrgent) {
+		return s.describeWait(fmt.Sprintf("the read of every object: %d of %d MiB", pass.readBytes>>20, pass.totalBytes>>20))
+	}
+	return s.describeWait("the listing of the archive")
 }
 
 // PollScrub serves protocol.PollScrub. The goal is the ID of a pass. It waits for a rebuild, and then for another pass.
@@ -233,7 +257,7 @@ func (a *Archiver) PollScrub(goal uint64) *protocol.Progress {
 	}
 	s.requestedID = max(s.requestedID, goal)
 	progress := &protocol.Progress{Goal: goal, Position: a.marked.Head.Position}
-	switch pass := s.pass; {
+	switch {
 	case s.checkedID >= goal && isDamaged && !a.rebuilder.hasFailed():
 		progress.WaitsFor = a.describeRebuildWait()
 	case !a.State.HasCheckpoint() || s.checkedID >= goal:
@@ -241,10 +265,8 @@ func (a *Archiver) PollScrub(goal uint64) *protocol.Progress {
 		progress.WaitsFor = a.DescribeCheckpointWait()
 	case a.State.Damage.IsCopyPending:
 		progress.WaitsFor = a.describeRestoreWait()
-	case pass != nil && pass.id >= goal:
-		progress.WaitsFor = s.describeWait(fmt.Sprintf("the read of every object: %d of %d MiB", pass.readBytes>>20, pass.totalBytes>>20))
 	default:
-		progress.WaitsFor = s.describeWait("the listing of the archive")
+		progress.WaitsFor = s.describePassWait(goal)
 	}
 	return progress
 }

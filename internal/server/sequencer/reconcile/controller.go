@@ -40,6 +40,7 @@ type Controller struct {
 	Verifier   *RecordVerifier
 	resolvers  *resolverReconciler
 	readProofs *readProofs
+	guard      *copyGuard
 
 	nextMembershipCheck, nextReplacement time.Duration
 }
@@ -49,17 +50,18 @@ func NewController(
 	current *controller.Term, raft RaftGroup, revocations *RevocationList, recoverer *segments.Recoverer, archive ArchiveChecker,
 ) *Controller {
 	c := &Controller{Term: current, raft: raft, revocations: revocations, readProofs: newReadProofs(current)}
+	c.guard = &copyGuard{current, archive, map[abandonment]*guardedStep{}, map[cluster.NodeID]bool{}}
 	c.Proposer = &ViewProposer{Term: current, raft: raft, readProofs: c.readProofs}
-	c.Verifier = &RecordVerifier{Term: current}
-	c.Planner = &RemovalPlanner{Term: current, raft: raft, recoverer: recoverer, verifier: c.Verifier}
+	c.Verifier = &RecordVerifier{Term: current, guard: c.guard}
+	c.Planner = &RemovalPlanner{Term: current, raft: raft, recoverer: recoverer, verifier: c.Verifier, guard: c.guard}
 	c.Repairer = &Repairer{
-		Term: current, proposer: c.Proposer, planner: c.Planner, budget: repairBudget{current, map[string]int{}}, archive: archive,
+		Term: current, proposer: c.Proposer, planner: c.Planner, budget: repairBudget{current, map[string]int{}}, guard: c.guard,
 	}
-	c.Groups = &GroupReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs}
-	c.resolvers = &resolverReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs}
+	c.Groups = &GroupReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs, guard: c.guard}
+	c.resolvers = &resolverReconciler{Term: current, proposer: c.Proposer, readProofs: c.readProofs, guard: c.guard}
 	c.Drainer = &Drainer{
 		Term: current, raft: raft, proposer: c.Proposer, planner: c.Planner, groups: c.Groups, resolvers: c.resolvers, recoverer: recoverer,
-		proofRounds: map[cluster.NodeID]*proofRound{},
+		guard: c.guard, proofRounds: map[cluster.NodeID]*proofRound{},
 	}
 	return c
 }

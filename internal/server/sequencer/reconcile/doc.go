@@ -15,8 +15,9 @@
 //   - A few shards and groups are copied at a time. A shard with one survivor, and a group with none, do not wait.
 //   - A healthy node moves only to a spare that has stayed healthy. That delay doubles with each failure of the spare,
 //     so a node that flaps receives a bounded number of copies.
-//   - A shard is retired only if a check that began after its failure has found the archive intact, and half of the
-//     shards are healthy.
+//   - A shard is retired only if half of the shards are healthy.
+//   - Drains, moves of slots, retirements and rejoins wait for copyGuard. The waiting drains count toward
+//     cluster.MaxShardDrainCount, so during an outage of the archive a shard gets at most that many new members.
 //
 // # Groups and resolvers
 //

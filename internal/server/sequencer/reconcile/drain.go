@@ -28,6 +28,7 @@ type Drainer struct {
 	groups    *GroupReconciler
 	resolvers *resolverReconciler
 	recoverer *segments.Recoverer
+	guard     *copyGuard
 	// proofRounds is keyed by the draining node.
 	proofRounds map[cluster.NodeID]*proofRound
 }
@@ -72,6 +73,17 @@ func (d *Drainer) advanceDrains() {
 // DescribeDrainWait says what a drain waits for. It returns "" if the node can be removed.
 func (d *Drainer) DescribeDrainWait(drain cluster.Drain) string {
 	node, _ := d.State.View.FindNode(drain.Node)
+	wait := d.describeProofsWait(drain, node)
+	if node.Role == cluster.Sequencer || node.Role == cluster.Gateway {
+		return wait
+	}
+	if wait == "" {
+		d.guard.describeWait(abandonment{removedNode: node.ID}, node.Role)
+	}
+	return cmp.Or(d.guard.getRemovalWait(node.ID), wait)
+}
+
+func (d *Drainer) describeProofsWait(drain cluster.Drain, node cluster.Node) string {
 	switch node.Role {
 	case cluster.LogServer:
 		return d.describeShardWait(drain)

@@ -16,6 +16,7 @@ type GroupReconciler struct {
 	*controller.Term
 	proposer   *ViewProposer
 	readProofs *readProofs
+	guard      *copyGuard
 	// settledVersion is that of a view whose groups need no further step.
 	settledVersion uint64
 }
@@ -88,7 +89,8 @@ func (g *GroupReconciler) commitAcquisitions(groups []cluster.Group, group *clus
 	}
 	// A joining indexer serves nothing, so its proof alone moves no slot.
 	proved, awaited := g.readProofs.partitionByProof(g.listAcquirers(*group), group.IncomingSlots)
-	if len(awaited) > 0 || !slices.ContainsFunc(proved, func(id cluster.NodeID) bool { return slices.Contains(group.Members, id) }) {
+	if len(awaited) > 0 || !slices.ContainsFunc(proved, func(id cluster.NodeID) bool { return slices.Contains(group.Members, id) }) ||
+		g.guard.describeWait(abandonment{receivingGroup: group.ID}, cluster.Indexer) != "" {
 		g.commitLostSlots(groups, group)
 		return
 	}
@@ -127,7 +129,8 @@ func (g *GroupReconciler) mayLeaveGroup(indexer cluster.NodeID, wasMember bool, 
 		return !g.Peers.IsDown(indexer)
 	}
 	proved, _ := g.readProofs.partitionByProof(g.State.ExcludeDraining(remainder.Members), remainder.Slots)
-	return g.State.View.GetIndexerDomains().AreRedundant(proved)
+	return g.State.View.GetIndexerDomains().AreRedundant(proved) &&
+		g.guard.describeWait(abandonment{regroupedIndexer: indexer}, cluster.Indexer) == ""
 }
 
 // describeGroupWait returns "" if no slot depends on the draining indexer.
@@ -157,6 +160,9 @@ func (g *GroupReconciler) describeGroupWait(leaving cluster.NodeID) string {
 func (g *GroupReconciler) DescribeAcquisition(group cluster.Group) string {
 	acquirers := group.Joining
 	if !group.IncomingSlots.IsEmpty() {
+		if wait := g.guard.getLastWait(abandonment{receivingGroup: group.ID}); wait != "" {
+			return wait
+		}
 		acquirers = g.listAcquirers(group)
 	}
 	return strings.Join(g.describeSlotWaits(acquirers, group.Slots.Union(group.IncomingSlots)), ", and for ")

@@ -25,6 +25,7 @@ const (
 // RecordVerifier has one verification for each forced removal under way.
 type RecordVerifier struct {
 	*controller.Term
+	guard         *copyGuard
 	verifications []*recordVerification
 }
 
@@ -96,8 +97,13 @@ func (r *RecordVerifier) verifyRemainingCopies(leaving cluster.Node) error {
 	}
 	v.expiresAt = r.Now + VerificationIdleTimeout
 	switch {
+	case v.isComplete() && r.State.Damage.HoldsTrimming():
+		v.expiresAt = 0
+		return newLastCopyRefusal(leaving.Name, "the archive is not intact")
 	case v.isComplete():
-		return nil
+		if r.guard.describeWait(abandonment{removedNode: leaving.ID}, leaving.Role) == "" {
+			return nil
+		}
 	case len(v.ranges) > 0 && len(r.listPossibleHolders(v)) == 0 && v.listedCheckpoint != r.State.Committed.Number:
 		v.ranges, v.listedThrough = nil, v.ranges[0].Segment-1 // the record may have been trimmed since it was listed
 		clear(v.lackedBy)
@@ -119,6 +125,9 @@ func (r *RecordVerifier) listPossibleHolders(v *recordVerification) []cluster.No
 }
 
 func (r *RecordVerifier) describeVerificationWait(v *recordVerification) string {
+	if wait := r.guard.getRemovalWait(v.leaving); wait != "" && v.isComplete() {
+		return wait
+	}
 	servers := r.listPossibleHolders(v)
 	if len(v.ranges) == 0 || len(servers) == 0 {
 		return fmt.Sprintf("the verification of the records of shard %d", v.shard)

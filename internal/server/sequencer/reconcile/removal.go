@@ -24,6 +24,7 @@ type RemovalPlanner struct {
 	raft      RaftGroup
 	recoverer *segments.Recoverer
 	verifier  *RecordVerifier
+	guard     *copyGuard
 	// isEligible, unless it is nil, excludes some ready spares.
 	isEligible func(spare cluster.Node) bool
 }
@@ -69,6 +70,9 @@ func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.Contro
 	}
 	if err != nil {
 		return newRefusal("cannot remove %s: %v", node.Name, err)
+	}
+	if found && request.Force && !request.RefusesLoss {
+		p.guard.isLossAccepted[node.ID] = true
 	}
 	return nil
 }

@@ -23,9 +23,7 @@ type Repairer struct {
 	proposer *ViewProposer
 	planner  *RemovalPlanner
 	budget   repairBudget
-	archive  ArchiveChecker
-	// archiveChecks has the results of RequestCheck for the shards that the last call of repair would have retired.
-	archiveChecks map[cluster.ShardID]func() bool
+	guard    *copyGuard
 }
 
 // move is one drain of a repair. spare is 0 if none takes over.
@@ -50,9 +48,8 @@ func (r *Repairer) repair() {
 		}
 	}
 	failed = append(failed, r.retireIdleNodes(plan)...)
-	previousChecks := r.archiveChecks
-	if r.archiveChecks = map[cluster.ShardID]func() bool{}; len(plan.moves) == 0 {
-		r.retireShard(plan, failed, previousChecks)
+	if len(plan.moves) == 0 {
+		r.retireShard(plan, failed)
 	}
 	if len(plan.moves) == 0 && !r.fillVacancy(plan) && !r.restoreZoneTolerance(plan) && !r.restoreShard(plan) {
 		return
@@ -73,12 +70,12 @@ func (r *Repairer) repair() {
 }
 
 // hasFailedFor reports whether a node has been down, or without a usable disk, for duration.
-// A full log server stays: its records would fill the spare too, and new segments avoid it.
+// A full log server stays: its records would fill the spare too, and new segments avoid it. So does any full node during a hold.
 func (r *Repairer) hasFailedFor(node cluster.Node, duration time.Duration) bool {
 	peer := r.Peers.GetPeer(node.ID)
 	return r.Peers.IsDown(node.ID) && r.Now-peer.LastSeen >= duration ||
 		peer.Health.DiskUnusable && r.Now-peer.DiskUnusableSince >= duration ||
-		peer.Health.DiskNearlyFull && node.Role != cluster.LogServer && r.Now-peer.DiskFullSince >= duration
+		peer.Health.DiskNearlyFull && node.Role != cluster.LogServer && !r.State.Damage.HoldsTrimming() && r.Now-peer.DiskFullSince >= duration
 }
 
 // listFailedNodes returns the nodes to replace. Those with the fewest running peers come first, because spares may be scarce.
@@ -102,7 +99,13 @@ func (r *Repairer) ListBlockedReplacements(yield func(cluster.Node, error) bool)
 		if node.Role != cluster.LogServer && node.Role != cluster.Sequencer {
 			continue
 		}
-		if err := r.planMove(&repairPlan{view: r.State.View}, node); err != nil && !yield(node, err) {
+		err := r.planMove(&repairPlan{view: r.State.View}, node)
+		if shard, _ := r.State.View.FindShardOf(node.ID); err != nil {
+			if wait := r.guard.getLastWait(abandonment{retiredShard: shard.ID}); wait != "" {
+				err = fmt.Errorf("%w; the retirement of shard %d waits for %s", err, shard.ID, wait)
+			}
+		}
+		if err != nil && !yield(node, err) {
 			return
 		}
 	}
@@ -205,7 +208,7 @@ func (r *Repairer) fillVacancy(plan *repairPlan) bool {
 // restoreZoneTolerance exchanges one member of a healthy set that depends on a zone for a spare in a zone with fewer members.
 func (r *Repairer) restoreZoneTolerance(plan *repairPlan) bool {
 	view := plan.view
-	if view.CountZones() < cluster.MinZoneCount {
+	if view.CountZones() < cluster.MinZoneCount || r.State.Damage.HoldsTrimming() {
 		return false
 	}
 	for _, set := range view.ListReplicaSets() {

@@ -15,6 +15,7 @@ type resolverReconciler struct {
 	*controller.Term
 	proposer   *ViewProposer
 	readProofs *readProofs
+	guard      *copyGuard
 	// isolatedSince has the resolvers for which isIsolated held at the last check. It may be nil.
 	isolatedSince map[cluster.NodeID]time.Duration
 }
@@ -30,7 +31,8 @@ func (r *resolverReconciler) promoteResolvers() {
 	})
 	proved, _ := partitionNodes(spares, r.readProofs.hasProvedHistory)
 	isRedundant := len(current.ListHosts(proved)) >= min(len(current.ListHosts(listed)), cluster.MinGroupHostCount)
-	if len(proved) == 0 || len(active) == 0 && !isRedundant {
+	if len(proved) == 0 ||
+		len(active) == 0 && (!isRedundant || r.guard.describeWait(abandonment{stopsEmbeddedResolvers: true}, cluster.Resolver) != "") {
 		return
 	}
 	view := r.State.CloneNextView()

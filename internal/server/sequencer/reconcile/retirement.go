@@ -7,20 +7,15 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
-// ArchiveChecker is the part of checkpoints.Controller that finds lost objects.
-type ArchiveChecker interface {
-	RequestCheck() (isFinished func() bool)
-}
-
 // retireShard removes a shard whose failed member no spare can replace, once a checkpoint has all its records.
-// The survivors delete the last other copies, and rejoin as spares. So it first waits for a new check of the archive's objects.
-func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node, previousChecks map[cluster.ShardID]func() bool) {
+// The survivors delete the last other copies, and rejoin as spares. So it first waits for a new read of the archive's objects.
+func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node) {
 	if !r.mayRetireShards() {
 		return
 	}
 	for _, node := range failed {
 		shard, isMember := plan.view.FindShardOf(node.ID)
-		if !isMember || len(plan.view.ListShardServers(shard.ID)) > cluster.ReplicaCount || !r.hasFailedFor(node, 2*r.budget.computeDelay(node)) {
+		if !isMember || !r.hasFailedFor(node, 2*r.budget.computeDelay(node)) {
 			continue
 		}
 		if err := r.planMove(&repairPlan{view: plan.view}, node); err == nil || errors.Is(err, errBudgetExhausted) {
@@ -30,12 +25,11 @@ func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node, previous
 			r.closeSegments(shard.ID)
 			continue
 		}
-		isChecked := previousChecks[shard.ID]
-		if isChecked == nil {
-			isChecked = r.archive.RequestCheck()
-		}
-		if r.archiveChecks[shard.ID] = isChecked; isChecked == nil || !isChecked() {
+		if r.guard.describeWait(abandonment{retiredShard: shard.ID}, cluster.LogServer) != "" {
 			continue
+		}
+		for _, draining := range plan.view.ListShardServers(shard.ID)[cluster.ReplicaCount:] {
+			markRemoved(plan.view, draining)
 		}
 		plan.view.Shards = slices.DeleteFunc(plan.view.Shards, func(other cluster.Shard) bool { return other.ID == shard.ID })
 		plan.view.RetiredShards.Count++
@@ -49,7 +43,7 @@ func (r *Repairer) retireShard(plan *repairPlan, failed []cluster.Node, previous
 	}
 }
 
-// mayRetireShards requires an intact archive, and that at least half of the shards are healthy. Those already have the load of the others.
+// mayRetireShards requires an archive, and that at least half of the shards are healthy. Those already have the load of the others.
 func (r *Repairer) mayRetireShards() bool {
 	isStrained := func(id cluster.NodeID) bool {
 		health := &r.Peers.GetPeer(id).Health
@@ -61,7 +55,7 @@ func (r *Repairer) mayRetireShards() bool {
 			healthyCount++
 		}
 	}
-	return view.ArchiveURL != "" && r.State.Damage.Description == "" && !r.State.Damage.IsCopyPending && 2*healthyCount >= len(view.Shards)
+	return view.ArchiveURL != "" && 2*healthyCount >= len(view.Shards)
 }
 
 // closeSegments also closes those that were opened without the failed member, which the sweep leaves alone.

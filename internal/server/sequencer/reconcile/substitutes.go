@@ -13,13 +13,13 @@ import (
 const isolationTimeout = 5 * time.Second
 
 // reconcileSubstitutes makes a running indexer resolve when all resolvers are lost or isolated. Otherwise no indexer
-// could catch up, and so none could prove that it replaces them. It ends that on proofs of the regular resolvers.
+// could catch up, and so none could prove that it replaces them. It ends that on proofs of the regular resolvers, outside a hold.
 func (r *resolverReconciler) reconcileSubstitutes() {
 	current := r.State.View
 	var substitutes []cluster.NodeID
 	if added := r.chooseSubstitute(); added != 0 {
 		substitutes = append(slices.Clone(current.SubstituteResolvers), added)
-	} else if len(current.SubstituteResolvers) == 0 || !r.readProofs.haveRegularResolversProved(current) ||
+	} else if len(current.SubstituteResolvers) == 0 || r.State.Damage.HoldsTrimming() || !r.readProofs.haveRegularResolversProved(current) ||
 		!slices.ContainsFunc(current.ListRegularResolvers(), func(id cluster.NodeID) bool { return !r.Peers.IsDown(id) && !r.isIsolated(id) }) {
 		return
 	}

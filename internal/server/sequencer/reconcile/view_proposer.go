@@ -54,7 +54,7 @@ func (p *ViewProposer) changeMembership(kind consensus.ChangeKind, id cluster.No
 	_ = p.raft.ChangeMembership(kind, id, codec.Append(nil, &state.Command{Kind: state.CommandNothing}), nil)
 }
 
-// retainResolvers makes substitutes of the indexers that would stop resolving in next without proofs from the others.
+// retainResolvers makes substitutes of the indexers that would stop resolving in next without proofs from the others, or in a hold.
 // The embedded resolvers depend on the groups and the drains, so any change of the view can displace one.
 func (p *ViewProposer) retainResolvers(next *cluster.View) {
 	remaining := next.ListResolvers()
@@ -62,7 +62,7 @@ func (p *ViewProposer) retainResolvers(next *cluster.View) {
 		node, _ := next.FindNode(id)
 		return node.Removed || slices.Contains(remaining, id)
 	})
-	if len(displaced) > 0 && !p.readProofs.haveRegularResolversProved(next) {
+	if len(displaced) > 0 && (!p.readProofs.haveRegularResolversProved(next) || p.State.Damage.HoldsTrimming()) {
 		next.SubstituteResolvers = slices.Concat(next.SubstituteResolvers, displaced)
 	}
 }

@@ -34,5 +34,7 @@ func TestForcedRemovalReadsOnlyUncoveredRecords(t *testing.T) {
 	h.serveSeals(map[cluster.NodeID]string{serverB: "abc", serverC: "abc"}, segments.FillTimeout)
 	h.requireVerificationWait("record 3 of segment 1")
 	h.serveVerification(map[cluster.NodeID][]uint64{serverB: {3}, serverC: {3}})
+	require.ErrorContains(t, h.forceRemoval("logserver-1"), "waits for the listing of the archive")
+	h.advanceTime(time.Second)
 	require.NoError(t, h.forceRemoval("logserver-1"))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/archive"
@@ -71,19 +72,39 @@ func (c *Controller) CheckHighWaterMark(id cluster.NodeID) {
 	switch isLost := c.State.Loss != ""; {
 	case c.ServingTerm == nil && !isLost, c.IsRestorePending():
 	case !isLost && c.describeMissingCommits(id, seen) != "":
-		// A follower may have applied more than this node, and a successor may have deposed it.
-		c.Raft.ReadIndex(func(err error) {
-			if missing := c.describeMissingCommits(id, seen); err == nil && missing != "" && c.ServingTerm != nil {
-				c.host.StopServing()
-				c.pending = &attempt{}
-				c.proposeLoss(missing)
-			}
-		})
+		c.confirmMissingCommits(id, seen)
 	case seen.HistoryID == c.State.View.HistoryID && (isLost || !seen.IsConfirmed || seen.Point != progress.Last):
 		c.Sender.Send(protocol.AddressOf(id), &protocol.HistoryVerdict{
 			Boot: peer.Boot, HistoryID: seen.HistoryID, IsLost: isLost, Checked: seen.Point, Progress: progress,
 		})
 	}
+}
+
+// confirmMissingCommits stops the cluster, unless a linearizable read includes what the node id has seen.
+func (c *Controller) confirmMissingCommits(id cluster.NodeID, seen highWaterMark) {
+	// A follower may have applied more than this node, and a successor may have deposed it.
+	c.Raft.ReadIndex(func(err error) {
+		if missing := c.describeMissingCommits(id, seen); err == nil && missing != "" && c.ServingTerm != nil {
+			c.host.StopServing()
+			c.pending = &attempt{}
+			c.proposeLoss(missing)
+		}
+	})
+}
+
+// CheckRejoin keeps a replaced node from deleting commits that the state lacks. It may have sent the leader no heartbeat.
+func (c *Controller) CheckRejoin(request *protocol.ControlRequest) error {
+	seen := highWaterMark{WitnessReport: request.Witness}
+	if seen.HistoryID != c.State.View.HistoryID || seen.Origin == protocol.OriginRestored {
+		return nil
+	}
+	for _, node := range request.Nodes {
+		if missing := c.describeMissingCommits(node.ID, seen); missing != "" {
+			c.confirmMissingCommits(node.ID, seen)
+			return apierror.New(apierror.Unavailable, "the sequencers may have lost commits: %s", missing)
+		}
+	}
+	return nil
 }
 
 // proposeLoss commits the finding, so that it outlives the directory of the node that reported it.
