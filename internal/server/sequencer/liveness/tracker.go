@@ -22,6 +22,10 @@ const (
 	// completeTimeout is how long a log server counts as complete after it last
 	// reported so. Under load it is often a few records behind its peers.
 	completeTimeout = time.Second
+	// A node is in a crash loop once it has had minCrashCount boots in a row, each shorter than LongDownTimeout.
+	minCrashCount = 3
+	// maxRestartGap between two of those boots admits the longest delay of a supervisor. After a longer one, the node flaps.
+	maxRestartGap = 15 * time.Second
 	// indexerLagTimeout is how far an indexer may lag before the status says so.
 	indexerLagTimeout = 3 * time.Second
 )
@@ -82,6 +86,10 @@ type Peer struct {
 	HasReceivedMessage  bool
 	// healthySince is the start of the current run of healthy heartbeats of one boot.
 	healthySince time.Duration
+	// bootSeenAt is the time of this boot's first heartbeat.
+	// The last shortBootCount boots were short, and the first began at shortBootsSince.
+	bootSeenAt, shortBootsSince time.Duration
+	shortBootCount              int
 	// FailureCause is from the node's last protocol.FailureReport. It is dropped when the node is healthy again.
 	FailureCause string
 	duplicateState
@@ -138,6 +146,14 @@ func (p *Peer) trackContinuity(now time.Duration, heartbeat *protocol.Heartbeat)
 	if !isSameBoot || !p.IsHealthy(now) {
 		p.healthySince = now
 	}
+	if !isSameBoot {
+		if p.bootSeenAt = now; p.shortBootCount == 0 || now-p.LastSeen > maxRestartGap {
+			p.shortBootsSince, p.shortBootCount = now, 0
+		}
+		p.shortBootCount++
+	} else if now-p.bootSeenAt >= LongDownTimeout {
+		p.shortBootCount = 0
+	}
 	if heartbeat.Health.Ready {
 		p.FailureCause = ""
 	}
@@ -166,6 +182,7 @@ func (t *Tracker) Tick(view *cluster.View, head uint64) {
 	if now-t.lastTick > SuspectTimeout {
 		for _, tracked := range t.peers {
 			tracked.LastSeen = min(tracked.LastSeen+now-t.lastTick, now)
+			tracked.shortBootsSince = min(tracked.shortBootsSince+now-t.lastTick, now)
 		}
 	}
 	t.lastTick = now
@@ -176,6 +193,14 @@ func (t *Tracker) Tick(view *cluster.View, head uint64) {
 
 // GetUptime returns the length of the last run of healthy heartbeats of one boot.
 func (p *Peer) GetUptime() time.Duration { return p.LastSeen - p.healthySince }
+
+// GetFailureStart returns, for a node that is down, the time of its last heartbeat or else the start of its crash loop.
+func (p *Peer) GetFailureStart() time.Duration {
+	if p.shortBootCount >= minCrashCount {
+		return p.shortBootsSince
+	}
+	return p.LastSeen
+}
 
 // IsSilent reports whether the last heartbeat is older than the scaled baseTimeout.
 func (p *Peer) IsSilent(now, baseTimeout time.Duration) bool {

@@ -69,11 +69,11 @@ func (r *Repairer) repair() {
 	})
 }
 
-// hasFailedFor reports whether a node has been down, or without a usable disk, for duration.
+// hasFailedFor reports whether a node has been down, in a crash loop, or without a usable disk, for duration.
 // A full log server stays: its records would fill the spare too, and new segments avoid it. So does any full node during a hold.
 func (r *Repairer) hasFailedFor(node cluster.Node, duration time.Duration) bool {
 	peer := r.Peers.GetPeer(node.ID)
-	return r.Peers.IsDown(node.ID) && r.Now-peer.LastSeen >= duration ||
+	return r.Peers.IsDown(node.ID) && r.Now-peer.GetFailureStart() >= duration ||
 		peer.Health.DiskUnusable && r.Now-peer.DiskUnusableSince >= duration ||
 		peer.Health.DiskNearlyFull && node.Role != cluster.LogServer && !r.State.Damage.HoldsTrimming() && r.Now-peer.DiskFullSince >= duration
 }

@@ -183,3 +183,17 @@ func TestDeadSpareAndSurplusGatewayAreNoLastingProblem(t *testing.T) {
 	require.False(t, h.rejoinNode(third).Spare)
 	require.True(t, h.rejoinNode(spare).Spare)
 }
+
+func TestNodeThatExitsAfterEachStartIsReplaced(t *testing.T) {
+	for uptime, isReplaced := range map[time.Duration]bool{time.Second: true, 15 * time.Second: false} {
+		h := newHarness(t, 1)
+		h.addSpare("logserver-4", "")
+		for range 10 {
+			h.stopNode(serverA)
+			h.advanceTime(h.replaceAfter / 3)
+			h.startNode(serverA)
+			h.advanceTime(uptime)
+		}
+		require.Equal(t, isReplaced, h.views.Get().IsReplaced(serverA), uptime)
+	}
+}
