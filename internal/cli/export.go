@@ -27,7 +27,8 @@ func newExportCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
 	command.Flags().StringVar(&options.Parent, "parent", "", "the `commit` that the tree is based on, if the recorded import is unusable")
 	command.Flags().BoolVar(&options.SkipUnfinishedImport, "skip-unfinished-import", false, "leave out the changes of an unfinished import")
-	for _, name := range []string{"root", "per-tag", "every", "per-change", "skip-unfinished-import"} {
+	command.Flags().BoolVar(&options.SkipUnexportable, "skip-unexportable", false, "leave out redacted files, and those that git cannot hold")
+	for _, name := range []string{"root", "per-tag", "every", "per-change"} {
 		command.MarkFlagsMutuallyExclusive("parent", name)
 	}
 	for _, name := range []string{"per-tag", "every", "message"} {

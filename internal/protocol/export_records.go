@@ -55,3 +55,13 @@ func ParseSettlementRecords(tags []Tag) map[string]uint64 {
 	}
 	return positions
 }
+
+// ParseRecordedPosition returns the position in the name of an export record or a settlement record, or 0 for any other name.
+func ParseRecordedPosition(name string) (position uint64) {
+	for _, match := range [][]string{exportTagPattern().FindStringSubmatch(name), settlementTagPattern().FindStringSubmatch(name)} {
+		if match != nil {
+			position, _ = strconv.ParseUint(match[2], 10, 64) // 19 digits fit
+		}
+	}
+	return position
+}

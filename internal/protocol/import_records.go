@@ -89,6 +89,12 @@ func (r ImportRecord) FormatTagName() string {
 // FormatRollbackTagName returns the name of the record which says that the started import r has ended and left no changes.
 func (r ImportRecord) FormatRollbackTagName() string { return r.FormatTagName() + rollbackTagSuffix }
 
+// Ends reports whether the complete record r ends the earlier start record started.
+// The import of another commit that began at the position of r may be running, and has saved nothing there.
+func (r ImportRecord) Ends(started ImportRecord) bool {
+	return started.Position < r.Position || started.Commit == r.Commit || started.Writer == ""
+}
+
 // IsImportRecordName reports whether a tag name is reserved for an ImportRecord or another record of the lineage.
 func IsImportRecordName(name string) bool {
 	return importTagPattern().MatchString(strings.TrimSuffix(name, rollbackTagSuffix)) || rootTagPattern().MatchString(name) ||

@@ -12,10 +12,13 @@ const RetainedExportCount = 32
 // ListRetainingTags returns those of tags whose trees a collection keeps: users' tags, the newest import of each repository,
 // and the newest exports.
 // Imports are of one repository if they share a root record's commit, or if neither has a root record.
+// A release that recorded no writer recorded no root either, so each of its mixed imports may be of another repository than those before.
 func ListRetainingTags(tags []Tag) []Tag {
 	retaining := slices.DeleteFunc(slices.Clone(tags), func(tag Tag) bool { return IsImportRecordName(tag.Name) })
 	rootsByCommit, hasLaterImport := ParseRootRecords(tags), map[string]bool{}
-	for _, record := range slices.Backward(ParseImportRecords(tags)) {
+	records := ParseImportRecords(tags)
+	legacyCount := slices.IndexFunc(records, func(record ImportRecord) bool { return record.Writer != "" })
+	for index, record := range slices.Backward(records) {
 		if record.Commit == "" || record.State != ImportExact && record.State != ImportMixed {
 			continue
 		}
@@ -26,8 +29,9 @@ func ListRetainingTags(tags []Tag) []Tag {
 		if !slices.ContainsFunc(roots, func(root string) bool { return hasLaterImport[root] }) {
 			retaining = append(retaining, Tag{Name: record.FormatTagName(), Position: record.Position})
 		}
+		isUnidentified := (legacyCount < 0 || index < legacyCount) && record.State == ImportMixed && roots[0] == ""
 		for _, root := range roots {
-			hasLaterImport[root] = true
+			hasLaterImport[root] = hasLaterImport[root] || !isUnidentified
 		}
 	}
 	return append(retaining, listRetainedExports(tags)...)
@@ -51,7 +55,7 @@ func ListUnfinishedCommitImports(tags []Tag) (started []ImportRecord) {
 		if record.Commit != "" && record.State == ImportStarted {
 			started = append(started, record)
 		} else if record.Commit != "" {
-			started = nil
+			started = slices.DeleteFunc(started, record.Ends)
 		}
 	}
 	return slices.DeleteFunc(started, func(record ImportRecord) bool {

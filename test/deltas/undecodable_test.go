@@ -158,7 +158,7 @@ func TestExportOmitsAnUndecodableVersionAndTakesItsRepair(t *testing.T) {
 		return string(output)
 	}
 	runGit("init", "--bare")
-	f.requireUndecodable(0, "export", repository, "--branch", "incremental", "--every", "1")
+	f.requireUndecodable(0, "export", repository, "--branch", "incremental", "--every", "1", "--skip-unexportable")
 	require.Equal(t, previous, runGit("show", "incremental:z"))
 
 	// This repair leaves the tree digest as it was.

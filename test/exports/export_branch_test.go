@@ -73,8 +73,10 @@ func TestExportNeverLacksAFileThatDoesNotDecode(t *testing.T) {
 		testcluster.NewStoredPut("created", 0, []byte("right"), wrongPart))
 	refusal := f.RunCommand(1, "export . --branch night --parent main")
 	require.Empty(t, f.RunGit("branch", "--list", "night"))
-	f.RunAdvisedCommands(refusal)
-	require.Contains(t, f.RunCommand(0, "export . --branch night --parent main"), "does not decode")
+	require.Contains(t, refusal, "position 3: the version of \"created\"")
+	f.Run("revert", "3")
+	require.Contains(t, f.RunCommand(1, "export . --branch night --parent main"), "stored versions of 1 files")
+	require.Contains(t, f.RunCommand(0, "export . --branch night --parent main --skip-unexportable"), "does not decode")
 	require.Equal(t, "1", f.RunGit("show", "night:imported"))
 }
 
@@ -202,7 +204,7 @@ func TestExportAfterAMixedImportIsTheSameWithoutTheExactOne(t *testing.T) {
 	f.SaveStored("broken", testcluster.NewStoredPut("broken", 3, []byte("right"), content.Part{Data: []byte("wrong")}))
 	clone := f.CreateClone("--depth=1")
 	for _, repository := range []string{f.Repository, clone} {
-		f.Run("export", repository, "--branch", "night")
+		f.Run("export", repository, "--branch", "night", "--skip-unexportable")
 	}
 	require.Equal(t, gittest.RunGit(t, clone, "rev-parse", "night"), f.RunGit("rev-parse", "night"))
 	require.Equal(t, "deleted\ntype\ntype/file", f.RunGit("diff", "--name-only", "--no-renames", "main", "night"))

@@ -67,7 +67,8 @@ func TestExportOmitsStoredFilesThatGitRefuses(t *testing.T) {
 	})
 	requireExport := func(omissionCount int, expected tree) {
 		t.Helper()
-		warnings := f.RunCommand(0, "export . --branch night")
+		require.Contains(t, f.RunCommand(1, "export . --branch night"), "would lack the stored versions")
+		warnings := f.RunCommand(0, "export . --branch night --skip-unexportable")
 		require.Equal(t, omissionCount, strings.Count(warnings, "omitted"), warnings)
 		f.RunGit("fsck", "--strict")
 		clone := t.TempDir()

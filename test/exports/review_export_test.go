@@ -89,7 +89,7 @@ func TestPerChangeExportCombinesImportedAndCollectedChanges(t *testing.T) {
 	f.Run("import", f.Repository)
 	f.SaveFiles("later", tree{"a": "4"})
 	f.RunCommand(0, "export . --branch night --per-change")
-	require.ElementsMatch(t, []string{"cutlog", "retained", "cutlog", "later"}, listAuthors(f, "main..night"))
+	require.ElementsMatch(t, []string{"cutlog", "retained", "cutlog", "cutlog", "later"}, listAuthors(f, "main..night"))
 	f.MergeBranch("night")
 	f.RequireTreeAfterImport("", tree{"a": "4", "b": "upstream"})
 }
@@ -146,7 +146,7 @@ func TestImportKeepsRevertsOfEachTeamsSquashedExport(t *testing.T) {
 			if collects {
 				f.CollectHistory()
 			}
-			f.RequireTreeAfterImport("", tree{"a/1": "0", "b/1": "0", "c/1": "1"})
+			f.RequireTreeAfterUndoConflict("store", tree{"a/1": "0", "b/1": "0", "c/1": "1"})
 		})
 	}
 }
@@ -178,4 +178,26 @@ func TestUpstreamsDeletionIsNoSquashOfAMoveOutOfThePrefix(t *testing.T) {
 			f.RequireConflicts("new/a", "old/a")
 		})
 	}
+}
+
+func TestRebaseOfABranchThatContinuesAcrossAnImportHasTheStoresWork(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"a": "good\n", "b": "1\n", "c": "1\n"})
+	position := f.SaveFiles("agent", tree{"a": "bad\n"})
+	f.RunCommand(0, "export . --branch night --per-change")
+	f.Run("revert", position)
+	f.SaveFiles("agent", tree{"b": "2\n"})
+	f.CommitEdits(tree{"c": "2\n"})
+	f.RunCommand(0, "import .")
+	f.RunCommand(0, "export . --branch night --per-change")
+	f.CommitEdits(tree{"c": "3\n"})
+	f.RunGit("rebase", "main", "night")
+	require.Equal(t, tree{"a": "good\n", "b": "2\n", "c": "3\n"}, gittest.ReadTree(t, f.Repository))
+}
+
+func TestPerChangeExportKeepsTheTrailersOfAMessage(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"a": "1"})
+	output, exitCode := f.RunShell("echo 2 | cutlog put a --force --message 'Edit\n\nSigned-off-by: Writer <writer@example.invalid>'")
+	require.Zero(t, exitCode, output)
+	f.RunCommand(0, "export . --branch review --per-change")
+	require.Regexp(t, "^Signed-off-by: .*\nCutlog-", f.RunGit("log", "-1", "--format=%(trailers)", "review"))
 }

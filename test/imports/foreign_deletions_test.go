@@ -26,7 +26,7 @@ func TestImportKeepsADeletionThatPrecedesAnotherRepositorysImport(t *testing.T) 
 			if relation == "merged earlier" { // only --replace imports a library that shares paths with the last import
 				f.Run("import", library.Repository, "--replace")
 				f.SaveFiles("agent", tree{"app/main": "1", "app/obsolete": "1"})
-				library.CommitEdits(tree{"lib/new": "1"})
+				library.CommitEdits(tree{"lib/new": "2"})
 			}
 			f.SaveFiles("agent", tree{"app/obsolete": absent})
 			f.Run("import", library.Repository)

@@ -38,7 +38,7 @@ func TestImportKeepsUndoneWorkThatUpstreamSquashed(t *testing.T) {
 	f.CommitEdits(tree{"created": "2", "edited": "2"})
 	f.CommitEdits(tree{"edited": "3"})
 	f.SaveFiles("agent", tree{"created": absent, "edited": "1"})
-	f.RequireConflicts("edited")
+	f.RequireConflicts("created", "edited")
 	f.RequireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3")
 }
 
@@ -49,7 +49,7 @@ func TestImportKeepsUndoneWorkThatUpstreamSquashedWithItsOwnEdits(t *testing.T) 
 	f.RunCommand(0, "export . --branch night")
 	f.CommitEdits(tree{"created": "reviewed", "edited": "upstream\n" + text + "agent\n", "rejected": "upstream\n" + text})
 	f.Run("revert", "2")
-	f.RequireConflicts("created")
+	f.RequireConflicts("created", "edited")
 	f.RequireRefusedImport("import . --replace", "created: deleted at position 3\n  edited: saved at position 3\nto keep")
 }
 
@@ -58,7 +58,7 @@ func TestImportKeepsWorkThatAMergedCommitLacks(t *testing.T) {
 	f.SaveFiles("agent", tree{"feature": "1", strings.Repeat(strings.Repeat("d", 127)+"/", 31) + strings.Repeat("f", 128): "omitted"})
 	f.SaveFiles("agent", tree{"fix": "1"})
 	expected := f.ReadStore()
-	f.RunCommand(0, "export . --branch night --every 1")
+	f.RunCommand(0, "export . --branch night --every 1 --skip-unexportable")
 	for _, command := range []string{"cherry-pick", "merge"} {
 		f.RunGit(command, "--no-edit", "night")
 		f.RunCommand(0, "import .")

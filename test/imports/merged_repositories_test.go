@@ -49,7 +49,11 @@ func TestImportDeletesAnotherRepositorysFileOnlyIfUpstreamHadItsContent(t *testi
 			}
 			f.CommitEdits(tree{"lib/main": "1", "lib/old": content})
 			f.CommitEdits(tree{"lib/old": absent})
-			f.RequireTreeAfterImport("", expected)
+			if isDeleted {
+				f.RequireTreeAfterUndoConflict("source", expected)
+			} else {
+				f.RequireTreeAfterImport("", expected)
+			}
 		})
 	}
 }

@@ -56,7 +56,7 @@ func TestShallowImportKeepsARevertOfAnExportWhoseParentItLacks(t *testing.T) {
 	f.RunCommand(0, "import .")
 	f.SquashWithoutTrailers("first")
 	f.Repository = f.CreateClone("--depth=2")
-	f.RequireTreeAfterImport("", expected)
+	f.RequireTreeAfterUndoConflict("store", expected)
 }
 
 func TestShallowImportOfMergedRepositoriesKeepsADeletion(t *testing.T) {

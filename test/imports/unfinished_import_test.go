@@ -2,7 +2,6 @@ package imports
 
 import (
 	"maps"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -170,7 +169,6 @@ func TestLaterCommitWaitsForAnInterruptedImport(t *testing.T) {
 	f.RequireRoundTrip(f.Repository)
 }
 
-// The deletions of a large merge precede its puts, so for a while no file has the agent's edit of a renamed one.
 func TestInterruptedMergeOfManyFilesKeepsEveryEdit(t *testing.T) {
 	text := campaigntest.GenerateLines("line", 20)
 	f := campaigntest.StartGitFixture(t, tree{"old": text, "x": "x\n" + text, "y": "y\n" + text})
@@ -180,7 +178,7 @@ func TestInterruptedMergeOfManyFilesKeepsEveryEdit(t *testing.T) {
 	campaigntest.EditFiles(t, f.Repository, tree{"old": absent})
 	f.CommitEdits(expected)
 	require.Error(t, importtest.InterruptImport(f.Fixture, gitimport.Options{Source: f.Repository}))
-	require.Equal(t, []string{"x", "y"}, slices.Sorted(maps.Keys(f.ReadStore())))
+	require.Equal(t, text+"before\n", f.ReadStore()["old"], "a rename's deletion is saved with its put")
 	f.SaveFiles("agent", tree{"x": "x\n" + text + "after\n", "y": "agent\n" + text})
 	refusal := f.RunCommand(exitConflict, "import .")
 	require.Regexp(t, "the import is unfinished.*\n  y: ", refusal)

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/protocol"
-	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/importtest"
@@ -21,12 +20,8 @@ func displaceExports(f *gitFixture) {
 	commit := strings.Repeat("f", 40)
 	for index := range protocol.RetainedExportCount {
 		f.SaveFiles("filler", tree{"filler": []string{"filler", absent}[index%2]})
-		putImportTag(f, protocol.ExportRecord{Commit: commit, Position: f.GetHead()}.FormatTagName(), 0)
+		f.PutImportTag(protocol.ExportRecord{Commit: commit, Position: f.GetHead()}.FormatTagName(), 0)
 	}
-}
-
-func putImportTag(f *gitFixture, name string, position uint64) {
-	require.NoError(f.T, control.NewClient(f.Connect("")).PutImportTag(testcluster.NewContext(f.T), name, position))
 }
 
 func TestLateSquashOfASettledExportUndoesNoRevertAfterACollection(t *testing.T) {
@@ -46,7 +41,7 @@ func TestLateSquashOfASettledExportUndoesNoRevertAfterACollection(t *testing.T) 
 	f.SquashWithoutTrailers("first")
 	f.CommitEdits(tree{"a": "upstream\n" + text + "bad\n"})
 	f.CollectHistory()
-	f.RequireTreeAfterImport("", tree{"a": "upstream\n" + text, "b": "third", "c": "third"})
+	f.RequireTreeAfterUndoConflict("store", tree{"a": "upstream\n" + text, "b": "third", "c": "third"})
 }
 
 func TestImportTakesACollectedExportFromItsCommit(t *testing.T) {
@@ -64,7 +59,7 @@ func TestImportTakesACollectedExportFromItsCommit(t *testing.T) {
 	f.CollectHistory()
 	f.CommitEdits(tree{"a": "upstream\n" + text + "bad\n", "old": "upstream\n" + other})
 	expected := tree{"a": "upstream\n" + text, "new": "upstream\n" + other, "b": "1", "c": "1"}
-	f.RequireTreeAfterImport("", expected)
+	f.RequireTreeAfterUndoConflict("store", expected)
 
 	f.RunCommand(0, "export . --branch night")
 	f.MergeBranch("night")
@@ -83,8 +78,8 @@ func TestImportRefusesToUndoEditsAfterAnExportThatIsGone(t *testing.T) {
 	f.CollectHistory()
 	f.SquashWithoutTrailers("first")
 	f.CommitEdits(tree{"old": absent, "new": other})
-	require.Contains(t, f.RequireConflicts("a", "created", "new", "old"), "export of position 2, which was collected")
-	expected := tree{"a": text, "old": other, "b": "2"}
+	require.Contains(t, f.RequireConflicts("a", "created"), "export of position 2, which was collected")
+	expected := tree{"a": text, "new": other, "b": "2"}
 	f.RequireTreeAfterImport("--on-conflict store", expected)
 
 	// Neither that export nor one whose squash was imported matters after the next collection.
@@ -99,7 +94,7 @@ func TestImportRefusesToUndoEditsAfterAnExportThatIsGone(t *testing.T) {
 	f.CollectHistory()
 	f.CommitEdits(tree{"a": "upstream\n" + text, "c": "1"})
 	f.Repository = f.CreateClone("--depth=2")
-	f.RequireTreeAfterImport("", tree{"a": "upstream\n" + text + "agent\n", "old": other, "b": "4", "c": "1"})
+	f.RequireTreeAfterImport("", tree{"a": "upstream\n" + text + "agent\n", "new": other, "b": "4", "c": "1"})
 }
 
 func TestExportContinuesABranchWhosePositionsWereCollected(t *testing.T) {
@@ -164,7 +159,7 @@ func TestImportWhoseStartWasCollectedIsReplaced(t *testing.T) {
 			f.SaveFiles("agent", tree{"c": "1"})
 			f.CollectHistory()
 			record := protocol.ImportRecord{Commit: commit, State: protocol.ImportStarted, Writer: strings.Repeat("0", 16), IsReplace: replaces}
-			putImportTag(f, record.FormatTagName(), 2)
+			f.PutImportTag(record.FormatTagName(), 2)
 			require.Contains(t, f.RunCommand(1, "export . --branch night"), "run that import again")
 			f.RequireRefusedImport("import .", "its changes were collected")
 			require.Equal(t, "1", f.RunGit("show", "cutlog-4:c"))
@@ -184,7 +179,9 @@ func TestRedactedVersionsAreOmittedAndNotRestored(t *testing.T) {
 	for _, path := range []string{"a", "key"} {
 		f.Run("redact", path, "--from", "2", "--to", "2", "--force")
 	}
-	require.Equal(t, 2, strings.Count(f.RunCommand(0, "export . --branch night --at 2"), "as its parent has it, or lacks it"))
+	require.Contains(t, f.RunCommand(1, "export . --branch night --at 2"), "would lack the stored versions of 2 files")
+	warnings := f.RunCommand(0, "export . --branch night --at 2 --skip-unexportable")
+	require.Equal(t, 2, strings.Count(warnings, "as its parent has it, or lacks it"))
 	require.Equal(t, "b", f.RunGit("diff", "--name-only", "main", "night"))
 	require.Contains(t, f.RunIn("", exitConflict, "revert", "3").Stdout, "redacted")
 	f.RunCommand(0, "export . --branch all --every 1")
@@ -194,7 +191,7 @@ func TestRedactedVersionsAreOmittedAndNotRestored(t *testing.T) {
 	f.CommitEdits(tree{"a": "upstream\n" + text})
 	f.RunGit("branch", "-D", "all")
 	expected := tree{"a": "upstream\n" + text + "clean\n", "key": "clean\n", "b": "2"}
-	f.RequireTreeAfterImport("", expected)
+	f.RequireTreeAfterUndoConflict("source", expected)
 	f.RunCommand(0, "export . --branch night")
 	f.MergeBranch("night")
 	require.Equal(t, expected, gittest.ReadTree(t, f.Repository))
@@ -223,8 +220,8 @@ func TestCollectionKeepsTheHistoryOfAnUnfinishedImport(t *testing.T) {
 	for name, replaces := range map[string]bool{"merge": false, "replacement": true} {
 		t.Run(name, func(t *testing.T) {
 			f := campaigntest.StartGitFixture(t, tree{"a": "1"})
-			f.SaveFiles("agent", tree{"a": "0"})
-			start := f.SaveFiles("agent", tree{"a": "1"})
+			f.SaveFiles("agent", tree{"scratch": "0"})
+			start := f.SaveFiles("agent", tree{"scratch": absent})
 			f.CommitEdits(tree{"a": "2", "b": "added", "c": "added"})
 			require.Error(t, importtest.InterruptImport(f.Fixture, gitimport.Options{Source: f.Repository, Replace: replaces}))
 			f.SaveFiles("agent", tree{"a": "1", "b": absent})

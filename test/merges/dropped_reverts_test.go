@@ -12,10 +12,15 @@ import (
 )
 
 // requireKeptReverts requires that --replace refuses to undo the revert of StartUndoFixture, and that a merge keeps it.
-func requireKeptReverts(f *gitFixture, expected tree) {
+// Without an export's commit or trailers, upstream may have written the reverted change itself, so isConflict is set.
+func requireKeptReverts(f *gitFixture, isConflict bool, expected tree) {
 	f.T.Helper()
 	f.RequireRefusal(1, "import . --replace", "created: deleted at position")
-	f.RequireTreeAfterImport("", expected)
+	if isConflict {
+		f.RequireTreeAfterUndoConflict("store", expected)
+	} else {
+		f.RequireTreeAfterImport("", expected)
+	}
 	f.RequireRefusal(1, "import . --replace", "created: deleted at position")
 }
 
@@ -36,7 +41,7 @@ func TestImportKeepsARevertThatAMergeDropped(t *testing.T) {
 			f, expected := campaigntest.StartUndoFixture(t, test.merge)
 			f.RunCommand(0, "export . --branch "+test.branch+test.exportFlags)
 			test.merge(f, test.branch)
-			requireKeptReverts(f, expected)
+			requireKeptReverts(f, name == "squash without trailers", expected)
 			f.RunCommand(0, "export . --branch third")
 			f.MergeBranch("third")
 			require.Equal(t, expected, gittest.ReadTree(t, f.Repository), "the next export carries the revert")
@@ -132,7 +137,7 @@ func TestImportAcceptsAConflictThatUpstreamResolvedForTheFirstExport(t *testing.
 		f.RunCommand(0, "export . --branch "+branch)
 		f.RunGit("merge", "--no-edit", "-X", "ours", branch)
 	}
-	f.RequireTreeAfterImport("", tree{"a": "first\n"})
+	f.RequireTreeAfterUndoConflict("source", tree{"a": "first\n"})
 }
 
 // startTwoEditFixture exports two edits of the file a as two commits of the branch night, and returns the base text.
@@ -182,7 +187,7 @@ func TestImportKeepsADroppedRevertDespiteAStashAndAnUnmergedBranch(t *testing.T)
 	f.RunGit("stash")
 	f.RunCommand(0, "export . --branch second")
 	f.MergeBranch("second")
-	requireKeptReverts(f, expected)
+	requireKeptReverts(f, false, expected)
 }
 
 func TestImportKeepsARevertThatFollowsAnInterruptedImport(t *testing.T) {
@@ -262,7 +267,7 @@ func TestImportKeepsARevertAfterAnotherRepositorysImport(t *testing.T) {
 	library.CommitEdits(tree{"library": "1"})
 	library.RunCommand(0, "import .")
 	expected["library"] = "1"
-	requireKeptReverts(f, expected)
+	requireKeptReverts(f, false, expected)
 }
 
 func TestImportKeepsARevertOfAnOlderExportThatIsSquashedLater(t *testing.T) {
@@ -275,7 +280,7 @@ func TestImportKeepsARevertOfAnOlderExportThatIsSquashedLater(t *testing.T) {
 	f.SquashWithoutTrailers("first")
 	expected["renamed"] = "upstream\n" + text
 	delete(expected, "edited")
-	requireKeptReverts(f, expected)
+	requireKeptReverts(f, true, expected)
 }
 
 func TestImportRestoresASquashedChangeThatUpstreamRevertedAndAppliedAgain(t *testing.T) {
@@ -298,7 +303,7 @@ func TestImportKeepsARevertAmongRepeatedLines(t *testing.T) {
 	f.CommitEdits(tree{"a": "on\noff\n1\n2\non\n3\n4\n}\n}\n}\n}\n"})
 	f.Run("revert", "2")
 	f.RequireRefusal(1, "import . --replace", "a: saved at position 3")
-	f.RequireTreeAfterImport("", tree{"a": "on\noff\n1\n2\noff\n3\n4\n}\n}\n}\n}\n"})
+	f.RequireTreeAfterUndoConflict("store", tree{"a": "on\noff\n1\n2\noff\n3\n4\n}\n}\n}\n}\n"})
 }
 
 // The merge of the branch has no net change, so git keeps what the squash brought.

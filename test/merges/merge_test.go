@@ -228,8 +228,8 @@ func TestExportWithAReadersTokenIsRecordedInTheGitDirectory(t *testing.T) {
 	require.NotContains(t, f.Run("tag"), "exported")
 	f.SquashWithoutTrailers("night")
 	f.SaveFiles("agent", tree{"a": "good\n"})
-	runAsReader("import", f.Repository, "--dry-run")
-	f.RequireTreeAfterImport("", tree{"a": "good\n"})
+	runAsReader("import", f.Repository, "--dry-run", "--on-conflict", "store")
+	f.RequireTreeAfterUndoConflict("store", tree{"a": "good\n"})
 
 	// The squash of the first export comes last, after a later one has settled it and a collection has removed its tree.
 	position := f.SaveFiles("agent", tree{"created": "bad\n"})
@@ -289,6 +289,7 @@ func TestImportOfALargeSquashKeepsLaterEdits(t *testing.T) {
 	maps.Copy(exported, edits)
 	delete(exported, "d02/f0002")
 	exported["upstream"] = "1"
-	f.RunCommand(0, "import .")
+	f.RequireConflicts("d01/f0001")
+	f.RunCommand(0, "import . --on-conflict store")
 	require.Equal(t, exported, f.ReadStore())
 }

@@ -21,7 +21,7 @@ func TestUnionMergeRestoresNoLineThatASideRemoved(t *testing.T) {
 	})
 	position := f.SaveFiles("agent", tree{"reverted.log": text + "bad\n"})
 	f.RunCommand(0, "export . --branch night")
-	f.SquashWithoutTrailers("night")
+	f.SquashBranch("night")
 	f.Run("revert", position)
 	f.SaveFiles("agent", tree{
 		"agent.log": "1\n", "upstream.log": "1\n2\nagent\n", "old.log": text, "added.log": "agent\n", "binary.log": "\x00agent",
@@ -54,7 +54,7 @@ func TestUnionMergeAfterASquashHasTheLinesOfBothSides(t *testing.T) {
 			f.RunCommand(0, "export . --branch night")
 			f.CommitEdits(tree{"log": upstream, "other": "1"})
 			if test.isSquashed {
-				f.SquashWithoutTrailers("night")
+				map[bool]func(string){false: f.SquashWithoutTrailers, true: f.SquashBranch}[test.isReverted]("night")
 				upstream += "exported\n"
 			}
 			if test.isReverted {
@@ -160,13 +160,15 @@ func TestImportDoesNotRestoreWhatAnUnrecordedExportHad(t *testing.T) {
 	})
 	f.RequireConflicts("added", "binary", "created", "deleted", "mode", "new", "old", "removed", "renamed")
 	original["kept"], original["upstream"] = "upstream\n"+text+"second\n", "1"
+	original["new"] = original["old"]
+	delete(original, "old")
 	f.RequireTreeAfterImport("--on-conflict store", original)
 
-	// Every later export is recorded, so the same edit without one is upstream's own.
+	// The same holds without any export.
 	f.Run("revert", f.SaveFiles("agent", tree{"upstream": "2"}))
 	f.CommitEdits(tree{"upstream": "2"})
 	original["upstream"] = "2"
-	f.RequireTreeAfterImport("", original)
+	f.RequireTreeAfterUndoConflict("source", original)
 }
 
 func TestImportChecksUnrecordedExportsBeforeAMergedOne(t *testing.T) {
@@ -205,7 +207,7 @@ func TestFirstImportAfterAnUpgradeRecordsTheExportsOnBranches(t *testing.T) {
 	f := campaigntest.StartFixture(t).WithRepository(gittest.InitRepository(t))
 	commit := f.CommitEdits(tree{"a": text})
 	f.SaveFiles("import", tree{"a": text})
-	putImportTag(f, "git-"+commit, 1)
+	f.PutImportTag("git-"+commit, 1)
 	position := f.SaveFiles("bad", tree{"a": text + "bad\n"})
 	head, err := f.Store.GetHead(testcluster.NewContext(t))
 	require.NoError(t, err)
@@ -220,7 +222,7 @@ func TestFirstImportAfterAnUpgradeRecordsTheExportsOnBranches(t *testing.T) {
 	f.RunCommand(0, "import .")
 	f.CollectHistory()
 	f.SquashWithoutTrailers("night")
-	f.RequireTreeAfterImport("", tree{"a": text, "b": "1"})
+	f.RequireTreeAfterUndoConflict("store", tree{"a": text, "b": "1"})
 }
 
 func TestImportFollowsTheRevertOfASquashedRename(t *testing.T) {
@@ -235,4 +237,20 @@ func TestImportFollowsTheRevertOfASquashedRename(t *testing.T) {
 	f.RequireTreeAfterImport("", tree{"old": text + "upstream\n"})
 	f.CommitEdits(tree{"new": absent})
 	f.RequireConflicts("new", "old")
+}
+
+func TestUnionMergeKeepsBothHunksWholeAndRepeatsNoContext(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{".gitattributes": "log merge=union\n", "log": "a\nb\nc\n"})
+	f.SaveFiles("agent", tree{"log": "a\nagent\nb\nc\n[\nagent\n]\n"})
+	f.CommitEdits(tree{"log": "a\nupstream\nb\nc\n[\nupstream\n]\n"})
+	f.RunCommand(0, "import .")
+	require.Equal(t, "a\nagent\nupstream\nb\nc\n[\nagent\n]\n[\nupstream\n]\n", f.ReadStore()["log"])
+}
+
+func TestImportUsesTheMergeAttributeOfARenamesTarget(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	f := campaigntest.StartGitFixture(t, tree{"generated/.gitattributes": "a -merge\n", "a": text})
+	f.SaveFiles("agent", tree{"a": text + "agent\n"})
+	f.CommitEdits(tree{"a": absent, "generated/a": "upstream\n" + text})
+	f.RequireConflicts("generated/a")
 }

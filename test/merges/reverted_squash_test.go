@@ -24,8 +24,10 @@ func TestRevertOfASquashConflictsIfAnEarlierExportIsTheMergeBase(t *testing.T) {
 		exported, upstream []string
 		side, expected     string
 	}{
-		"in order":           {[]string{"a\n" + text, text + "b\n"}, []string{"a\n" + text, "a\n" + text + "b\n", "a\n" + text}, "source", text},
-		"in reverse order":   {[]string{"a\n" + text, text + "b\n"}, []string{text + "b\n", text, "a\n" + text}, "store", text + "b\n"},
+		"in order": {
+			[]string{"a\n" + text, text + "b\n"}, []string{"a\n" + text, "a\n" + text + "b\n", "a\n" + text}, "source", "a\n" + text,
+		},
+		"in reverse order":   {[]string{"a\n" + text, text + "b\n"}, []string{text + "b\n", text, "a\n" + text}, "store", text},
 		"of a repeated edit": {[]string{"a\n" + text, text, "a\n" + text}, []string{"a\n" + text, text}, "source", text},
 	} {
 		t.Run(name, func(t *testing.T) {

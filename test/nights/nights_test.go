@@ -85,6 +85,10 @@ func TestThreeNightsGiveTheTreesThatGitGives(t *testing.T) {
 			c.edits = slices.DeleteFunc(c.edits, func(applied edit) bool { return applied.agent == revertedAgent })
 		}
 		c.upstream.advance(c.commitsPerStep)
+		if night == 1 { // the squash has no trailers, so upstream may have written the reverted lines itself
+			require.Contains(t, c.RunIn("", campaigntest.ExitConflict, "import", c.upstream.directory).Stderr, "changed or reverted")
+			c.Run("import", c.upstream.directory, "--on-conflict", "store")
+		}
 		c.importUpstream()
 		nightFaults := faults[night*len(faults)/nightCount : (night+1)*len(faults)/nightCount]
 		if *isLong {

@@ -24,6 +24,7 @@ func TestMergeOutcomesAndReversibility(t *testing.T) {
 		"mode and binary":  {binary, newFile("\x00a"), newScript("\x00a"), newFile("\x00b"), newScript("\x00b"), Clean, true},
 		"common mode":      {text, newFile("a"), newScript("b"), newScript("a"), newScript("b"), Clean, false},
 		"added twice":      {text, File{}, newFile("a"), newScript("a"), newScript("a"), Clean, false},
+		"union of records": {union, newFile(""), newFile("[\nb\n]\n"), newFile("[\nc\n]\n"), newFile("[\nb\n]\n[\nc\n]\n"), Clean, false},
 		"union":            {union, newFile("a\n"), newFile("b\n"), newFile("c\n"), newFile("b\nc\n"), Clean, false},
 		"binary content":   {text, newFile("a"), newFile("\x00"), newFile("b"), File{}, Unmergeable, false},
 		"binary attribute": {binary, newFile("a\nb\nc\n"), newFile("A\nb\nc\n"), newFile("a\nb\nC\n"), File{}, Unmergeable, false},

@@ -47,7 +47,7 @@ type Resolution uint8
 
 // The resolutions. KeepOurs and KeepTheirs are like git's options of those names.
 const (
-	writeMarkers Resolution = iota
+	_ Resolution = iota // markers
 	keepBoth
 	KeepOurs
 	KeepTheirs
@@ -153,6 +153,12 @@ func (o *mergeOutput) writeRegion(base, ours, theirs []string) {
 			o.writeLines(ours)
 		case KeepTheirs:
 			o.writeLines(theirs)
+		case keepBoth:
+			if len(theirs) > 0 {
+				o.writeTerminatedLines(ours)
+				ours = theirs
+			}
+			o.writeLines(ours)
 		default:
 			o.writeConflict(ours, theirs)
 		}
@@ -170,19 +176,17 @@ func (o *mergeOutput) writeConflict(ours, theirs []string) {
 		oursEnd, theirsEnd = oursEnd-1, theirsEnd-1
 	}
 	o.writeConflictSide(oursMarker+o.oursLabel, ours[:oursEnd])
-	if o.resolution == keepBoth {
-		o.writeLines(theirs[:theirsEnd])
-	} else {
-		o.writeConflictSide(separatorMarker, theirs[:theirsEnd])
-		o.writeConflictSide(theirsMarker+o.theirsLabel, nil)
-	}
+	o.writeConflictSide(separatorMarker, theirs[:theirsEnd])
+	o.writeConflictSide(theirsMarker+o.theirsLabel, nil)
 	o.writeLines(ours[oursEnd:])
 }
 
 func (o *mergeOutput) writeConflictSide(marker string, lines []string) {
-	if o.resolution == writeMarkers {
-		o.Content = append(o.Content, marker+o.newline...)
-	}
+	o.Content = append(o.Content, marker+o.newline...)
+	o.writeTerminatedLines(lines)
+}
+
+func (o *mergeOutput) writeTerminatedLines(lines []string) {
 	o.writeLines(lines)
 	if len(lines) > 0 && !strings.HasSuffix(lines[len(lines)-1], "\n") {
 		o.Content = append(o.Content, o.newline...)

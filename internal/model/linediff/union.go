@@ -2,18 +2,18 @@ package linediff
 
 import "slices"
 
-// MergeUnion is MergeTexts, but keeps the lines that either side added to a conflict, without markers.
+// MergeUnion is MergeTexts, but writes a conflict as the whole hunk of ours and then that of theirs, without markers.
 // Unlike git's union driver, it does not keep a line that one side removed.
 func MergeUnion(base, ours, theirs []byte) []byte {
 	if result := MergeAndResolve(base, ours, theirs, keepBoth); result.ConflictCount == 0 {
 		return result.Content
 	}
-	base, ours, theirs = DropRemovedLines(base, ours, theirs)
+	base, ours, theirs = dropRemovedLines(base, ours, theirs)
 	return MergeAndResolve(base, ours, theirs, keepBoth).Content
 }
 
-// DropRemovedLines returns the three texts without the lines of base that either side removed, so both sides only insert lines.
-func DropRemovedLines(base, ours, theirs []byte) (newBase, newOurs, newTheirs []byte) {
+// dropRemovedLines returns the three texts without the lines of base that either side removed, so both sides only insert lines.
+func dropRemovedLines(base, ours, theirs []byte) (newBase, newOurs, newTheirs []byte) {
 	baseLines := SplitLines(base)
 	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
 	for _, edit := range slices.Concat(oursSide.edits, theirsSide.edits) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
@@ -143,4 +144,9 @@ func (f *Fixture) ReadStoreAt(position uint64) Tree {
 		files[file.Path] = string(file.Content)
 	}
 	return files
+}
+
+// PutImportTag adds a record of the lineage.
+func (f *Fixture) PutImportTag(name string, position uint64) {
+	require.NoError(f.T, control.NewClient(f.Connect("")).PutImportTag(testcluster.NewContext(f.T), name, position))
 }

@@ -84,3 +84,10 @@ func (f *GitFixture) RequireTreeAfterImport(flags string, expected Tree) {
 	f.RunCommand(0, "import . "+flags)
 	require.Equal(f.T, expected, gittest.ReadTree(f.T, f.CreateCheckout()))
 }
+
+// RequireTreeAfterUndoConflict requires that an import conflicts because it would undo a revert, and gives expected if side wins.
+func (f *GitFixture) RequireTreeAfterUndoConflict(side string, expected Tree) {
+	f.T.Helper()
+	f.RequireRefusal(ExitConflict, "import .", "revert")
+	f.RequireTreeAfterImport("--on-conflict "+side, expected)
+}

@@ -96,8 +96,15 @@ func (s *State) putTag(store raftstore.Transaction, name string, position uint64
 	if err := s.View.Retention.CheckTree(position); err != nil {
 		return apierror.From(err)
 	}
-	if _, exists := s.Tags[name]; !exists && len(s.Tags) >= protocol.MaxTagCount {
-		return apierror.New(apierror.LimitExceeded, "the store has %d tags, which is the limit; delete one first", len(s.Tags))
+	_, exists := s.Tags[name]
+	if !exists && len(s.Tags) >= protocol.MaxTagCount && protocol.IsImportRecordName(name) {
+		for _, obsolete := range protocol.ListObsoleteRecords(s.ListTags(), s.View.Retention.Oldest) {
+			_ = s.deleteTag(store, obsolete) // the tag exists
+		}
+	}
+	if !exists && len(s.Tags) >= protocol.GetTagLimit(name) {
+		return apierror.New(apierror.LimitExceeded, "the store has %d tags, which is the limit; delete one first, "+
+			"or run `cutlog gc`, after which an import or export removes the records of collected ones", len(s.Tags))
 	}
 	if name == protocol.LatestName && s.View.HistoryID != "" && !s.View.HasLatestTag {
 		return apierror.New(apierror.InvalidArgument, "tag name %q is reserved for a recent position", name)

@@ -80,7 +80,7 @@ func (s *State) truncateHistory(store raftstore.Transaction, shortSegments []pro
 		log.Live = nil
 	}
 	for name, position := range s.Tags {
-		if position > s.LastPosition {
+		if max(position, protocol.ParseRecordedPosition(name)) > s.LastPosition {
 			_ = s.deleteTag(store, name) // the tag exists
 		}
 	}

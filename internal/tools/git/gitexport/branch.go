@@ -23,6 +23,8 @@ type branchState struct {
 	position uint64
 	// secondParent is tip, if parent does not descend from it.
 	secondParent string
+	// tipTrailers are those of tip. For an imported commit they have only the position.
+	tipTrailers lineage.Trailers
 	// needsCommit means that parent is absent, has no position's tree, or lacks secondParent.
 	needsCommit bool
 	// trusted is an exact import, from which verification starts, or the zero checkpoint.
@@ -33,17 +35,54 @@ type branchState struct {
 
 func (r *exportRun) getBranchRef() string { return gitrepo.BranchRefPrefix + r.options.Branch }
 
-// loadLineage returns the imports that the exported tree derives from. options.Parent replaces the recorded ones.
-func (r *exportRun) loadLineage(ctx context.Context) (lineage.Lineage, error) {
-	if r.options.Parent == "" {
-		return lineage.Parse(r.tags, r.options.Position), nil
+// loadLineage sets the imports of this repository that the exported tree derives from, and the paths of other repositories.
+// options.Parent replaces the recorded imports.
+func (r *exportRun) loadLineage(ctx context.Context) error {
+	r.lineage = lineage.Parse(r.tags, r.options.Position)
+	commit, err := r.findOwnCommit(ctx)
+	if err != nil || commit == "" {
+		return err
 	}
-	commit, err := r.ResolveCommit(ctx, r.options.Parent)
-	if err == nil && commit == "" {
-		err = fmt.Errorf("--parent %q names no commit in %s", r.options.Parent, r.options.Repository)
+	foreign, err := r.lineage.ListForeignImports(ctx, r.Repository, commit)
+	if err != nil {
+		return err
 	}
-	record := protocol.ImportRecord{Commit: commit, State: protocol.ImportMixed}
-	return lineage.Lineage{Imports: []protocol.ImportRecord{record}, Newest: record}, err
+	own := slices.DeleteFunc(slices.Clone(r.lineage.Imports), func(record protocol.ImportRecord) bool {
+		return slices.Contains(foreign, record)
+	})
+	if r.options.Parent != "" {
+		own, r.lineage.LegacyEnd = []protocol.ImportRecord{{Commit: commit, State: protocol.ImportMixed}}, 0
+	}
+	r.foreignPaths, err = r.lineage.FindForeignPaths(ctx, r.store, foreign, gitrepo.Tree{Repository: r.Repository, ID: commit})
+	r.lineage.Imports, r.lineage.Newest = own, own[len(own)-1]
+	return cmp.Or(err, r.checkUncertainPaths(ctx))
+}
+
+// findOwnCommit returns options.Parent or, in a tree with several repositories, the newest imported commit of this one.
+// It prefers one that shares history with HEAD, because a clone may have fetched another repository.
+func (r *exportRun) findOwnCommit(ctx context.Context) (ownCommit string, _ error) {
+	if r.options.Parent != "" {
+		commit, err := r.ResolveCommit(ctx, r.options.Parent)
+		if err == nil && commit == "" {
+			err = fmt.Errorf("--parent %q names no commit in %s", r.options.Parent, r.options.Repository)
+		}
+		return commit, err
+	} else if len(r.lineage.RootCommits) == 0 {
+		return "", nil
+	}
+	for _, record := range slices.Backward(r.lineage.ListImportsSinceReplace()) {
+		commit, err := r.ResolveCommit(ctx, record.Commit)
+		if err != nil {
+			return "", err
+		} else if commit == "" {
+			continue
+		}
+		if mergeBase, err := r.FindMergeBase(ctx, commit, "HEAD"); err != nil || mergeBase != "" {
+			return commit, err
+		}
+		ownCommit = cmp.Or(ownCommit, commit)
+	}
+	return ownCommit, nil
 }
 
 func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
@@ -90,13 +129,16 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 			return nil, err
 		}
 	}
-	if base.Commit != "" && branch.needsCommit && r.options.Prefix == "" {
+	if base.Commit != "" && branch.needsCommit && !r.isLimited() {
 		branch.trusted = r.findExactImport(ctx, base)
 	}
 	switch {
 	case tip != "" && base.Commit != branchBase.Commit:
 		branch.secondParent, err = r.selectSecondParent(ctx, tip, tipTree, branchBase, base)
 		branch.needsCommit = branch.needsCommit || branch.secondParent != ""
+		if branch.tipTrailers = r.newTrailers(tipHead); newest != nil {
+			branch.tipTrailers.HistoryHash = newest.HistoryHash
+		}
 	case newest != nil:
 		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
 		if tipTree.IsExpired {
@@ -215,7 +257,7 @@ func (r *exportRun) listUnmergedFiles(ctx context.Context, tip checkpoint, branc
 		return record.Commit == branchBase && record.Position <= tip.head.Position
 	})
 	if start.State == protocol.ImportMixed && mergeBase == branchBase {
-		for difference, err := range r.store.NewSnapshot(start.Position).ListDifferences(ctx, tip.head.Position, r.options.Prefix) {
+		for difference, err := range r.listDifferences(ctx, start.Position, tip.head.Position) {
 			if err != nil {
 				return nil, err
 			}

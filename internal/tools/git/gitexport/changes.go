@@ -10,6 +10,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/platform/lazyregexp"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
 	"github.com/civet-labs/cutlog/internal/tools/pathedit"
@@ -17,6 +18,8 @@ import (
 
 // pageEdits is the number of edits from which a page of changes is written.
 const pageEdits = 8192
+
+var endsWithTrailersPattern = lazyregexp.New(`\n(?:\n[\w-]+:[ \t].*(?:\n[ \t].*)*)+$`)
 
 // listChangeRangeBounds returns the positions at which Options.PerChange starts or stops to commit single changes.
 // Collected changes and those during an import get one commit for their whole range.
@@ -157,7 +160,10 @@ func (w *changeWriter) startChangeCommit(exported exportedChange) {
 	message := strings.TrimSpace(strings.ToValidUTF8(strings.ReplaceAll(exported.Message, "\x00", "\uFFFD"), "\uFFFD"))
 	message = cmp.Or(lineage.QuoteTrailers(message), fmt.Sprintf("Change %d of %s", exported.Sequence, exported.Agent))
 	author := fmt.Sprintf("%s <%[1]s@localhost>", exported.Agent)
-	w.startCommit(w.stream, author, exported.GetTime(), message+"\n\n"+trailers.Format(), w.parent.commit)
+	if !endsWithTrailersPattern().MatchString(message) { // git parses only the last paragraph
+		message += "\n"
+	}
+	w.startCommit(w.stream, author, exported.GetTime(), message+"\n"+trailers.Format(), w.parent.commit)
 	for _, path := range exported.deletedPaths {
 		fmt.Fprintf(w.stream, "D %s\n", gitformat.QuotePath(path))
 	}

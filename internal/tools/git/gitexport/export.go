@@ -4,6 +4,7 @@ package gitexport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/git/treemerge"
 )
 
 // Options are the parameters of Export.
@@ -36,6 +38,8 @@ type Options struct {
 	Parent string
 	// SkipUnfinishedImport exports a position that holds a part of an import, without that import's changes.
 	SkipUnfinishedImport bool
+	// SkipUnexportable accepts a commit that omits stored versions.
+	SkipUnexportable bool
 	// ConnectionFlags, each after a space, end the cutlog commands that an error advises.
 	ConnectionFlags string
 }
@@ -61,8 +65,6 @@ type checkpoint struct {
 type plannedCommit struct {
 	head    client.Head
 	subject string
-	// secondParent is set only in the first commit.
-	secondParent string
 	// modeChanges is the result of advanceModes.
 	modeChanges []client.Entry
 	// firstChange, unless 0, replaces this commit by one for each change from that position through head.
@@ -76,6 +78,8 @@ type exportRun struct {
 	tags      []client.Tag
 	lineage   lineage.Lineage
 	retention client.Retention
+	// foreignPaths are those of other repositories.
+	foreignPaths lineage.ForeignPaths
 	// tree is the tree of options.Position.
 	tree *lineage.ExportedTree
 	// tipSkipsImport means that the branch's tip leaves out an import's changes, so it differs from the tree of its position.
@@ -84,9 +88,9 @@ type exportRun struct {
 	trusted checkpoint
 	// branches maps each branch to its commit before the export.
 	branches map[string]string
-	// undecodable lists the omitted versions that do not decode.
-	undecodable []client.Entry
-	warnings    []string
+	// omissions maps each omitted version to the reason.
+	omissions map[client.Entry]string
+	warnings  []string
 	// emptyTree is the id of the empty tree in the repository's hash algorithm.
 	emptyTree string
 	// prefixHead is the last result of getHead for options.Prefix.
@@ -111,6 +115,7 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 		return nil, err
 	}
 	run := &exportRun{Repository: opened, store: store, options: options, modesByImport: map[protocol.ImportRecord]importedModes{}}
+	run.omissions = map[client.Entry]string{}
 	if run.emptyTree, err = opened.RunGit(ctx, "hash-object", "-t", "tree", "--stdin"); err != nil {
 		return nil, err
 	}
@@ -124,7 +129,7 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 		return nil, fmt.Errorf("%w; to export the next tree that remains, repeat the export with --at %d",
 			err, run.retention.FindTree(options.Position))
 	}
-	if run.lineage, err = run.loadLineage(ctx); err != nil {
+	if err := run.loadLineage(ctx); err != nil {
 		return nil, err
 	}
 	if run.tree, err = run.loadTree(ctx, options.Position, nil); err != nil {
@@ -145,9 +150,21 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 	if err != nil {
 		return nil, err
 	}
+	if branch.secondParent != "" {
+		commit, err := run.writeMergeCommit(ctx, branch)
+		if errors.Is(err, treemerge.ErrShallowClone) {
+			err = run.newBranchError("cannot be continued, because %v", err)
+		}
+		if branch.parent = (checkpoint{commit: commit}); err != nil {
+			return nil, err
+		}
+	}
 	written, err := run.writeCommits(ctx, branch.parent, plan)
 	if err != nil {
 		return nil, err
+	}
+	if branch.secondParent != "" {
+		run.commitCount++
 	}
 	tip := branch.parent
 	if len(written) > 0 {
@@ -158,7 +175,7 @@ func Export(ctx context.Context, store *client.Client, sequencers *control.Clien
 	if err := run.verifyCommits(ctx, branch.trusted, written); err != nil {
 		return nil, err
 	}
-	if err := run.checkUndecodableFiles(ctx, tip.commit); err != nil {
+	if err := run.checkOmissions(ctx); err != nil {
 		return nil, err
 	}
 	// The record precedes the branch, so that an import knows every export that can reach upstream.
@@ -251,7 +268,7 @@ func (r *exportRun) planCommits(ctx context.Context, branch *branchState) (plan 
 	}
 	if len(plan) > 0 {
 		last := &plan[len(plan)-1]
-		plan[0].secondParent, last.subject = branch.secondParent, cmp.Or(strings.TrimSpace(r.options.Message), last.subject)
+		last.subject = cmp.Or(strings.TrimSpace(r.options.Message), last.subject)
 	} else if r.options.Message != "" {
 		r.addWarning("--message had no effect: commit %s has the tree already", branch.parent.commit)
 	}

@@ -92,9 +92,6 @@ func (r *exportRun) writeCommit(ctx context.Context, stream *bufio.Writer, paren
 		}
 	}
 	r.startCommit(stream, lineage.Identity, commitTime, message+r.newTrailers(planned.head).Format(), parent.commit)
-	if planned.secondParent != "" {
-		fmt.Fprintf(stream, "merge %s\n", planned.secondParent)
-	}
 	source := r.store.NewSnapshot(parent.head.Position)
 	discardsParent := source.Position() == 0 && parent.commit != ""
 	if discardsParent {
@@ -150,7 +147,7 @@ func (r *exportRun) startCommit(stream *bufio.Writer, author string, commitTime 
 func (r *exportRun) listExportedDifferences(
 	ctx context.Context, source client.Snapshot, position uint64,
 ) iter.Seq2[client.Difference, error] {
-	differences := source.ListDifferences(ctx, position, r.options.Prefix)
+	differences := r.listDifferences(ctx, source.Position(), position)
 	if position < r.options.Position || len(r.tree.Restored) == 0 {
 		return differences
 	}

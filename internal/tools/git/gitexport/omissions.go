@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/gitrules"
-	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/git/pathset"
 )
 
 // Earlier releases stored files that git refuses, and a put that keeps the mode can still
@@ -44,6 +46,7 @@ func (r *exportRun) findOmissionReason(ctx context.Context, file client.File) (r
 }
 
 func (r *exportRun) warnAboutOmission(entry client.Entry, reason string) {
+	r.omissions[client.Entry{Path: entry.Path, Version: entry.Version}] = reason
 	r.addWarning("omitted the version of position %d: %s", entry.Version, reason)
 }
 
@@ -54,7 +57,7 @@ func (r *exportRun) listOmissions(
 ) (map[string]client.Difference, error) {
 	candidates, omissions := map[string]client.Difference{}, map[string]client.Difference{}
 	var entries []client.Entry
-	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, r.options.Prefix) {
+	for difference, err := range r.listDifferences(ctx, oldPosition, newPosition) {
 		if err != nil {
 			return nil, err
 		}
@@ -73,8 +76,6 @@ func (r *exportRun) listOmissions(
 		reason := apierror.From(err).Message
 		if errors.Is(err, client.ErrContentRedacted) {
 			reason += "; the commit has that path as its parent has it, or lacks it"
-		} else {
-			r.undecodable = append(r.undecodable, entry)
 		}
 		omitEntry(entry, reason)
 	}
@@ -91,30 +92,28 @@ func (r *exportRun) listOmissions(
 	return omissions, nil
 }
 
-// checkUndecodableFiles fails if commit has no version at all of a file whose exported version does not decode.
-func (r *exportRun) checkUndecodableFiles(ctx context.Context, commit string) error {
-	if len(r.undecodable) == 0 {
-		return nil
-	}
-	committed, err := gitrepo.Tree{Repository: r.Repository, ID: commit}.FindFiles(ctx, lineage.ListPaths(r.undecodable))
-	if err != nil {
-		return err
-	}
-	stored, err := r.store.NewSnapshot(r.options.Position).StatFiles(ctx, lineage.ListPaths(r.undecodable))
+// checkOmissions fails if the exported position has an omitted version, unless options.SkipUnexportable is set.
+func (r *exportRun) checkOmissions(ctx context.Context) error {
+	omitted := slices.SortedFunc(maps.Keys(r.omissions), func(left, right client.Entry) int { return strings.Compare(left.Path, right.Path) })
+	stored, err := lineage.StatPaths(ctx, r.store.NewSnapshot(r.options.Position), lineage.ListPaths(omitted))
+	var lines []string
 	for index, entry := range stored {
-		if entry.Version == r.undecodable[index].Version && committed[entry.Path].Mode == 0 {
-			return fmt.Errorf("the branch was not moved, because it would lack %q, whose version of position %d does not decode; "+
-				"run `cutlog revert %[2]d%[3]s` or save the file again, and export a later position",
-				entry.Path, entry.Version, r.options.ConnectionFlags)
+		if entry.Version == omitted[index].Version {
+			lines = append(lines, fmt.Sprintf("\n  position %d: %s", entry.Version, r.omissions[omitted[index]]))
 		}
 	}
-	return err
+	if lines = slices.Compact(lines); len(lines) == 0 || r.options.SkipUnexportable {
+		return err
+	}
+	return fmt.Errorf("the branch was not moved, because it would lack the stored versions of %d files:%s\nrevert those changes or save "+
+		"the files again, and export a later position or, to leave them out, repeat the export with --skip-unexportable",
+		len(lines), strings.Join(lines[:min(len(lines), pathset.MaxReportedPaths)], ""))
 }
 
 // replacesUndecodableVersion finds a repair that keeps the declared hash, and so changes git's tree but not the tree digest.
 func (r *exportRun) replacesUndecodableVersion(ctx context.Context, oldPosition, newPosition uint64) (bool, error) {
 	var replaced []client.Entry
-	for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, r.options.Prefix) {
+	for difference, err := range r.listDifferences(ctx, oldPosition, newPosition) {
 		if err != nil {
 			return false, err
 		} else if difference.Old != nil {

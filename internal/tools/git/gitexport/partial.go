@@ -10,8 +10,8 @@ import (
 
 const lineageRemedy = "name the commit that the tree is based on with --parent, or use --root for a branch without a parent"
 
-// loadTree takes the tree as it is if options.Parent replaces the lineage.
-// The imports whose start records are SkippedImports count as unfinished, even if they were completed at position after an export of it.
+// loadTree counts the imports whose start records are SkippedImports as unfinished,
+// even if they were completed at position after an export of it.
 func (r *exportRun) loadTree(ctx context.Context, position uint64, skippedImports []string) (*lineage.ExportedTree, error) {
 	var imports lineage.Lineage
 	if r.lineage.IsPartial(position) || len(skippedImports) > 0 {
@@ -32,7 +32,7 @@ func (r *exportRun) loadTree(ctx context.Context, position uint64, skippedImport
 // checkUnfinishedImport refuses a position that holds a part of an import, unless options.SkipUnfinishedImport is set.
 func (r *exportRun) checkUnfinishedImport() error {
 	attempt, source := r.tree.Unfinished, "a directory"
-	if attempt == nil {
+	if attempt == nil || r.tree.IsExpired && r.options.Parent != "" {
 		// An import of which nothing remains makes no later position partial.
 		for index, attempt := range r.lineage.Attempts {
 			if attempt.IsUnfinished() {

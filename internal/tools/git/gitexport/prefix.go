@@ -3,28 +3,73 @@ package gitexport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"maps"
+	"slices"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/git/pathset"
 	"github.com/civet-labs/cutlog/internal/tools/pathkind"
 )
 
-// With Options.Prefix, every tree digest covers only the files below it, and the other files stay as the imported commit has them.
+// Every tree digest covers only the files below Options.Prefix that no other repository owns.
+// The others stay as the imported commit has them.
 
-func (r *exportRun) isExcluded(path string) bool { return !change.HasPrefix(path, r.options.Prefix) }
+func (r *exportRun) isLimited() bool { return r.options.Prefix != "" || len(r.foreignPaths) > 0 }
+
+func (r *exportRun) isExcluded(path string) bool {
+	return !change.HasPrefix(path, r.options.Prefix) || r.foreignPaths.Contains(path)
+}
+
+// listDifferences omits the excluded files.
+func (r *exportRun) listDifferences(ctx context.Context, oldPosition, newPosition uint64) iter.Seq2[client.Difference, error] {
+	return func(yield func(client.Difference, error) bool) {
+		for difference, err := range r.store.NewSnapshot(oldPosition).ListDifferences(ctx, newPosition, r.options.Prefix) {
+			if (err != nil || !r.isExcluded(difference.Path)) && !yield(difference, err) {
+				return
+			}
+		}
+	}
+}
+
+// checkUncertainPaths refuses to guess whether a stored path is another repository's. options.Prefix claims it.
+func (r *exportRun) checkUncertainPaths(ctx context.Context) error {
+	var paths []string
+	for _, path := range slices.Sorted(maps.Keys(r.foreignPaths)) {
+		if r.foreignPaths[path] {
+			continue
+		} else if r.options.Prefix != "" {
+			delete(r.foreignPaths, path)
+			continue
+		}
+		err := pathkind.Check(ctx, r.store.NewSnapshot(r.options.Position), path, pathkind.File)
+		if err == nil || errors.Is(err, pathkind.ErrWrongKind) {
+			paths = append(paths, path)
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	if len(paths) == 0 || r.options.SkipUnexportable {
+		return nil
+	}
+	return fmt.Errorf("%d paths may belong to another repository, and their history was collected:%s\n"+
+		"export such a directory with --prefix or, to leave them out, repeat the export with --skip-unexportable",
+		len(paths), pathset.FormatList(paths))
+}
 
 // getHead returns the head at position, with the digest of the exported files.
 func (r *exportRun) getHead(ctx context.Context, position uint64) (client.Head, error) {
 	head, err := r.store.NewSnapshot(position).GetHead(ctx)
-	if err != nil || r.options.Prefix == "" {
+	if err != nil || !r.isLimited() {
 		return head, err
 	}
 	head.TreeDigest = r.prefixHead.TreeDigest
-	for difference, err := range r.store.NewSnapshot(r.prefixHead.Position).ListDifferences(ctx, position, r.options.Prefix) {
+	for difference, err := range r.listDifferences(ctx, r.prefixHead.Position, position) {
 		if err != nil {
 			return head, err
 		}
@@ -36,7 +81,7 @@ func (r *exportRun) getHead(ctx context.Context, position uint64) (client.Head, 
 
 // limitTree removes the excluded files from tree.
 func (r *exportRun) limitTree(ctx context.Context, tree *lineage.ExportedTree) (err error) {
-	if r.options.Prefix == "" {
+	if !r.isLimited() {
 		return nil
 	}
 	maps.DeleteFunc(tree.Restored, func(path string, _ client.Entry) bool { return r.isExcluded(path) })

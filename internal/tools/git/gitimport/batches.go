@@ -34,13 +34,17 @@ type fileBatch struct {
 }
 
 func (b *fileBatch) addFile(file gitrepo.File) {
+	if file.OldPath != "" {
+		b.addFile(gitrepo.File{Path: file.OldPath})
+		file.OldPath = ""
+	}
 	b.files, b.byteCount, b.depthSum = append(b.files, file), b.byteCount+file.Size, b.depthSum+strings.Count(file.Path, "/")
 }
 
 // hasRoom reports whether the batch with file would stay within the limits.
 func (b *fileBatch) hasRoom(file gitrepo.File, limits batchLimits) bool {
 	return len(b.files) < limits.fileCount && b.byteCount+file.Size <= limits.byteCount &&
-		b.depthSum+strings.Count(file.Path, "/") <= change.MaxDirectories
+		b.depthSum+strings.Count(file.Path+file.OldPath, "/") <= change.MaxDirectories
 }
 
 type batchLimits struct {

@@ -78,7 +78,7 @@ func (r *importRun) recordDirectory(ctx context.Context, plan *directoryPlan) er
 	}
 	err := r.recordDirectories(ctx, directories)
 	if commit := r.lineage.FindUnfinishedCommit(); err == nil && commit != "" && replacesWholeTree {
-		_, _, err = r.addRecord(ctx, protocol.ImportRecord{Commit: commit, Position: r.result.Position, State: protocol.ImportSuperseded})
+		_, err = r.addRecord(ctx, protocol.ImportRecord{Commit: commit, Position: r.result.Position, State: protocol.ImportSuperseded})
 	}
 	return err
 }

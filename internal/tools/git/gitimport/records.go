@@ -19,7 +19,7 @@ func (w *changeWriter) recordStart(ctx context.Context) error {
 	if w.attempt != nil {
 		return nil
 	}
-	record, tags, err := w.addRecord(ctx, protocol.ImportRecord{
+	record, err := w.addRecord(ctx, protocol.ImportRecord{
 		Commit: w.result.Commit, Directory: w.directoryID, Position: w.head.Position(),
 		State: protocol.ImportStarted, Writer: lineage.ComputeID(w.options.Agent, w.formatMessage()), IsReplace: w.options.Replace,
 		Winner: w.options.Winner,
@@ -28,14 +28,29 @@ func (w *changeWriter) recordStart(ctx context.Context) error {
 		return err
 	}
 	w.attempt = &record
-	countCommitRecords := func(tags []client.Tag) int {
-		return len(slices.DeleteFunc(protocol.ParseImportRecords(tags), func(other protocol.ImportRecord) bool { return other.Commit == "" }))
-	}
-	if w.result.Commit != "" && countCommitRecords(tags) != countCommitRecords(w.tags) {
-		return errors.Join(errors.New("nothing was imported, because another import has begun or ended meanwhile; run this one again"),
-			w.recordAbandonment(ctx, record))
+	if err := w.checkOverlap(ctx); err != nil {
+		return errors.Join(err, w.recordAbandonment(ctx, record))
 	}
 	return nil
+}
+
+// checkOverlap fails if this run imports a commit, and another such import has added a record since this one read the records.
+func (w *changeWriter) checkOverlap(ctx context.Context) error {
+	if w.result.Commit == "" || w.options.IsDryRun {
+		return nil
+	}
+	isKnown := map[protocol.ImportRecord]bool{}
+	for _, record := range protocol.ParseImportRecords(w.tags) {
+		isKnown[record] = true
+	}
+	tags, err := w.store.ListTags(ctx)
+	if slices.ContainsFunc(protocol.ParseImportRecords(tags), func(record protocol.ImportRecord) bool {
+		return record.Commit != "" && !isKnown[record] && (w.attempt == nil || record != *w.attempt)
+	}) {
+		outcome := map[bool]string{false: "nothing was imported", true: "the import is unfinished"}[w.hasSaved]
+		return errors.New(outcome + ", because another import has begun or ended meanwhile; run this one again")
+	}
+	return err
 }
 
 // recordAbandonment says that nothing remains of the import that record started.
@@ -44,29 +59,32 @@ func (r *importRun) recordAbandonment(ctx context.Context, record protocol.Impor
 }
 
 // addRecord gives the name an ordinal only where it needs one. The first complete import of a commit gets the name without it too.
-// It returns the record with that ordinal, and the tags that existed before.
-func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord) (protocol.ImportRecord, []client.Tag, error) {
+// It returns the record with that ordinal.
+func (r *importRun) addRecord(ctx context.Context, record protocol.ImportRecord) (protocol.ImportRecord, error) {
 	tags, err := r.store.ListTags(ctx)
 	if err != nil {
-		return record, nil, err
+		return record, err
 	}
 	records, plainName := protocol.ParseImportRecords(tags), record.FormatTagName()
 	isNameUsed := slices.ContainsFunc(tags, func(tag client.Tag) bool { return tag.Name == plainName })
 	if isNameUsed || len(records) > 0 && records[len(records)-1].Position >= record.Position {
 		record.Ordinal = len(records) + 1
+		for _, other := range records { // obsolete records may have been removed
+			record.Ordinal = max(record.Ordinal, other.Ordinal+1)
+		}
 		err := r.sequencers.PutImportTag(ctx, record.FormatTagName(), record.Position)
 		if err != nil || isNameUsed || !lineage.IsCommitImport(record) {
-			return record, tags, err
+			return record, err
 		}
 	}
-	return record, tags, r.sequencers.PutImportTag(ctx, plainName, record.Position)
+	return record, r.sequencers.PutImportTag(ctx, plainName, record.Position)
 }
 
 // recordDirectories completes the imports of directories.
 func (r *importRun) recordDirectories(ctx context.Context, directories []string) error {
 	slices.Sort(directories)
 	for _, directory := range slices.Compact(directories) {
-		if _, _, err := r.addRecord(ctx, protocol.ImportRecord{Directory: directory, Position: r.result.Position}); err != nil {
+		if _, err := r.addRecord(ctx, protocol.ImportRecord{Directory: directory, Position: r.result.Position}); err != nil {
 			return err
 		}
 	}

@@ -100,13 +100,8 @@ func (w *changeWriter) saveStreams(ctx context.Context, pass *upload, deletions,
 	return w.runJobs(ctx, pass.source, puts, saveBatch)
 }
 
-// saveFiles saves files as one change if they fit.
-func (w *changeWriter) saveFiles(ctx context.Context, pass *upload, files []gitrepo.File) error {
-	batch, fits := buildAtomicBatch(files)
-	pass.isAtomic = fits
-	if !fits {
-		return w.saveStreams(ctx, pass, yieldFiles(files, isDeletion), yieldFiles(files, isPut))
-	}
+func (w *changeWriter) saveAtomicBatch(ctx context.Context, pass *upload, batch fileBatch) error {
+	pass.isAtomic = true
 	reader, err := pass.source.OpenContentReader(ctx)
 	if err != nil {
 		return err

@@ -157,6 +157,25 @@ func (r *Repository) RunGitWithInput(ctx context.Context, input string, argument
 	return strings.TrimSuffix(string(output), "\n"), cmp.Or(err, readErr)
 }
 
+// RunFastImport returns what `git fast-import` prints for the commands of writeCommands. scratchRef, which they commit to, is not created.
+func (r *Repository) RunFastImport(
+	ctx context.Context, scratchRef string, writeCommands func(*bufio.Writer) error, options ...string,
+) (string, error) {
+	importer, err := r.StartGit(ctx, append([]string{"fast-import", "--quiet", "--done"}, options...)...)
+	if err != nil {
+		return "", err
+	}
+	defer importer.Close()
+	stream := bufio.NewWriterSize(importer.Stdin, PipeBufferBytes)
+	if err := writeCommands(stream); err != nil {
+		return "", err
+	}
+	fmt.Fprintf(stream, "reset %s\n\ndone\n", scratchRef)
+	flushErr := stream.Flush()
+	output, err := importer.WaitForExit()
+	return output, cmp.Or(err, flushErr)
+}
+
 func (p *Process) writeInput(input string) {
 	_, _ = io.WriteString(p.Stdin, input) // WaitForExit reports a dead process
 	p.Stdin.Close()

@@ -27,6 +27,8 @@ type File struct {
 	Size uint64
 	// ObjectID is set for a file in git. It is a submodule's content.
 	ObjectID string
+	// OldPath, if set, is deleted by the change that saves the file.
+	OldPath string
 	// IndexContent, if set, replaces the content of a file on disk.
 	IndexContent *[]byte
 }

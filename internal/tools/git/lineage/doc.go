@@ -1,7 +1,8 @@
 // Package lineage reads and writes the records that tie positions to imported and exported commits.
 //
 // A record is a tag with a reserved name. The tag routes refuse these names. The call PutImportTag creates them, and
-// never moves one. COMMIT has 40 or 64 lower-case hexadecimal digits.
+// never moves one. At the limit on tags, the sequencers delete those of protocol.ListObsoleteRecords. A restore from copies
+// deletes the records that name a dropped position. COMMIT has 40 or 64 lower-case hexadecimal digits.
 //
 // # Import records, version 2
 //
@@ -13,7 +14,7 @@
 //   - "-superseded": A directory's import with "--replace" has ended the unfinished imports of commits. COMMIT is one
 //     of them, and is not imported.
 //   - "-started-WRITER": The import has saved nothing yet. Later positions hold a partial tree, until a complete record
-//     of any commit, or of the same directory.
+//     of any commit, or of the same directory. That of another commit must have a later position.
 //   - "-started-WRITER-OPTION": The same, with "replace" for "--replace", or "store" or "source" for "--on-conflict". A
 //     rerun uses that option.
 //
@@ -29,9 +30,9 @@
 // leaves none of that one's files outside its own source. It saves an equal file again if an interrupted import of a
 // commit or of another DIRECTORY wrote it.
 //
-// Records are ordered by position, and then by ORDINAL, which is 0 if absent. An import adds an ordinal, the record
-// count plus 1, if the plain name exists or another record has the same position. In the second case, a complete import
-// of a commit also creates the plain name.
+// Records are ordered by position, and then by ORDINAL, which is 0 if absent. An import adds an ordinal, which exceeds
+// the record count and every other ordinal, if the plain name exists or another record has the same position.
+// In the second case, a complete import of a commit also creates the plain name.
 //
 // Version 1 has no WRITER, no records of directories, and no start record of a store's first import. Its records stay
 // valid. Up to the first record with a WRITER, a change is an import's if it has an import's message, and also a record
@@ -54,7 +55,7 @@
 //     first import from such a repository or working tree also saves a change that asserts the path
 //     ".cutlog-import-sha256", which readers find without the sequencers.
 //   - "git-COMMIT-settled-POSITION" says that the import of COMMIT has settled the exports through POSITION, which may
-//     be 0. Later imports do not check those exports again. The record counts once that import is complete. A
+//     be 0. Later imports accept that the files of those exports are unknown. The record counts once that import is complete. A
 //     repository without one was imported only by earlier releases, so its exports may lack records.
 //   - "git-COMMIT-exported-POSITION" is an export record.
 //
@@ -74,7 +75,8 @@
 //
 // # Exported commits
 //
-// First parents lead through earlier exports to an imported commit, or to a root. The message ends with the trailers
+// First parents lead through earlier exports to an imported commit, or to a root. Where a branch continues across an import,
+// a merge commit with the trailers of its second parent joins the two. The message ends with the trailers
 // Cutlog-Position and Cutlog-History-Hash. These may precede them:
 //
 //   - Cutlog-Prefix has the "--prefix", as a quoted Go string.

@@ -115,16 +115,26 @@ func Parse(tags []client.Tag, position uint64) Lineage {
 			isRolledBack := tagNames[record.FormatRollbackTagName()]
 			parsed.Attempts = append(parsed.Attempts, Attempt{record, UnboundedPosition, UnboundedPosition, isRolledBack})
 		} else if record.State != protocol.ImportStarted && record.Position <= position {
-			for _, index := range openAttempts[record.Directory] {
-				parsed.Attempts[index].EndPosition, parsed.Attempts[index].PartialEnd = record.Position, record.Position
-			}
-			delete(openAttempts, record.Directory)
+			openAttempts[record.Directory] = slices.DeleteFunc(openAttempts[record.Directory], func(index int) bool {
+				attempt := &parsed.Attempts[index]
+				if record.Ends(attempt.ImportRecord) || attempt.IsRolledBack {
+					attempt.EndPosition, attempt.PartialEnd = record.Position, record.Position
+				}
+				return !attempt.IsUnfinished()
+			})
 			if IsCommitImport(record) {
 				parsed.Imports, parsed.Newest = append(parsed.Imports, record), record
 			}
 		}
 	}
 	return parsed
+}
+
+// IsImported reports whether the import of a commit saved published.
+func (l Lineage) IsImported(published *client.PublishedChange) bool {
+	return published.Position <= l.LegacyEnd && ParseLegacyMessage(published.Message) != "" ||
+		strings.Contains(published.Message, " git commit ") &&
+			slices.ContainsFunc(l.Attempts, func(attempt Attempt) bool { return attempt.Commit != "" && attempt.IsWriterOf(published) })
 }
 
 // FindImport returns the newest import that matches, or the zero record.

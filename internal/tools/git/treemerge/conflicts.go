@@ -3,11 +3,8 @@ package treemerge
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -21,6 +18,16 @@ import (
 const RenameCollision = "rename collision"
 
 const contentConflict = "contents"
+
+// FindUnionPaths returns those of paths that have the attribute merge=union.
+func (w *Workspace) FindUnionPaths(ctx context.Context, paths []string) (map[string]bool, error) {
+	output, err := w.withAttributes().RunGitWithInput(ctx, strings.Join(append(paths, ""), "\x00"), "check-attr", "-z", "--stdin", "merge")
+	isUnion := map[string]bool{}
+	for fields := strings.Split(output, "\x00"); len(fields) >= 3; fields = fields[3:] { // the path, the attribute and its value
+		isUnion[fields[0]] = fields[2] == "union"
+	}
+	return isUnion, err
+}
 
 // resolveUnions removes the conflicts in the lines of files that have the attribute merge=union.
 func (w *Workspace) resolveUnions(ctx context.Context, result Result, stages map[string]stageFiles) (Result, error) {
@@ -42,17 +49,11 @@ func (w *Workspace) resolveUnions(ctx context.Context, result Result, stages map
 	if len(paths) == 0 {
 		return result, nil
 	}
-	output, err := w.withWorkingTree(attributesDirectory).
-		RunGitWithInput(ctx, strings.Join(paths, "\x00")+"\x00", "check-attr", "-z", "--stdin", "merge")
+	isUnion, err := w.FindUnionPaths(ctx, paths)
 	if err != nil {
 		return result, err
 	}
-	paths = nil
-	for fields := strings.Split(output, "\x00"); len(fields) >= 3; fields = fields[3:] { // the path, the attribute and its value
-		if isCandidate[fields[0]] && fields[2] == "union" {
-			paths = append(paths, fields[0])
-		}
-	}
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !isCandidate[path] || !isUnion[path] })
 	files, err := w.FindFiles(ctx, result.Tree, paths)
 	if err != nil {
 		return result, err
@@ -176,19 +177,11 @@ func (w *Workspace) mergeBlobs(ctx context.Context, versions stageFiles, winner 
 		return "", nil
 	}
 	base, ours, theirs := contents[baseStage], contents[Ours], contents[Theirs]
-	if winner == NoSide {
-		base, ours, theirs = linediff.DropRemovedLines(base, ours, theirs)
+	var merged []byte
+	if resolution, hasWinner := map[Side]linediff.Resolution{Ours: linediff.KeepOurs, Theirs: linediff.KeepTheirs}[winner]; hasWinner {
+		merged = linediff.MergeAndResolve(base, ours, theirs, resolution).Content
+	} else {
+		merged = linediff.MergeUnion(base, ours, theirs)
 	}
-	var paths []string
-	for index, content := range [][]byte{ours, base, theirs} {
-		paths = append(paths, filepath.Join(w.directory, fmt.Sprint("text", index)))
-		if err := os.WriteFile(paths[index], content, 0o600); err != nil {
-			return "", err
-		}
-	}
-	option := map[Side]string{NoSide: "--union", Ours: "--ours", Theirs: "--theirs"}[winner]
-	if _, err := w.RunGit(ctx, append([]string{"merge-file", option}, paths...)...); err != nil {
-		return "", err
-	}
-	return w.RunGit(ctx, "hash-object", "-w", "--no-filters", paths[0])
+	return w.RunGitWithInput(ctx, string(merged), "hash-object", "-w", "--no-filters", "--stdin")
 }

@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,10 +16,7 @@ import (
 )
 
 // git reads the attributes of a merge from the working tree.
-const (
-	attributesDirectory = "attributes"
-	emptyDirectory      = "empty"
-)
+const attributesDirectory = "attributes"
 
 // unionDriver replaces git's own, which restores lines that one side removed. It leaves its conflicts to resolveUnions.
 const unionDriver = "git merge-file --quiet %A %O %B || false"
@@ -27,6 +26,9 @@ const (
 	exitConflict = 1
 	exitUsage    = 129
 )
+
+// ErrShallowClone means that `git fetch --unshallow` must precede the merge.
+var ErrShallowClone = errors.New("the clone is shallow, and lacks commits that the merge needs")
 
 // Side selects the version of a conflicting hunk or file. Its value is the stage of that version in git's index.
 type Side int
@@ -43,10 +45,6 @@ type Merge struct {
 	Base, Ours, Theirs string
 	// Winner, if set, resolves every conflict. A new file then follows the rename of its directory.
 	Winner Side
-	// UsesAttributes applies the files of SetAttributes.
-	UsesAttributes bool
-	// UsesUnions applies only their merge=union.
-	UsesUnions bool
 }
 
 // Conflict is one conflict of git, such as "content" or "rename/delete", with the paths that it involves.
@@ -79,7 +77,7 @@ func (w *Workspace) MergeTrees(ctx context.Context, merge Merge) (Result, error)
 		return Result{}, err
 	}
 	result, stages, err := parseMergeOutput(output)
-	if err == nil && (merge.UsesAttributes || merge.UsesUnions) {
+	if err == nil {
 		result, err = w.resolveUnions(ctx, result, stages)
 	}
 	if err != nil || len(result.Conflicts) == 0 {
@@ -95,6 +93,35 @@ func (w *Workspace) MergeTrees(ctx context.Context, merge Merge) (Result, error)
 		}
 	}
 	return result, err
+}
+
+// MergeCommits returns git's virtual merge base of commits, except that the earlier of them wins a conflict.
+// It fails with ErrShallowClone if the clone may lack a common ancestor.
+func (w *Workspace) MergeCommits(ctx context.Context, commits []string) (string, error) {
+	if len(commits) == 0 {
+		return w.EmptyTree, nil
+	}
+	trees, err := w.GetTrees(ctx, commits...)
+	if err != nil {
+		return "", err
+	}
+	merged := Result{Tree: trees[0]}
+	for index := 1; index < len(commits); index++ {
+		mergeBases, err := w.QueryGit(ctx, slices.Concat([]string{"merge-base", "--all", commits[index]}, commits[:index])...)
+		if err != nil {
+			return "", err
+		} else if mergeBases == "" && gitrepo.IsExistingPath(w.directory, ".git/shallow") {
+			return "", ErrShallowClone
+		}
+		base, err := w.MergeCommits(ctx, strings.Fields(mergeBases))
+		if err != nil {
+			return "", err
+		}
+		if merged, err = w.MergeTrees(ctx, Merge{Base: base, Ours: merged.Tree, Theirs: trees[index], Winner: Ours}); err != nil {
+			return "", err
+		}
+	}
+	return merged.Tree, nil
 }
 
 // trimDisplacement returns PATH for PATH~COMMIT, to which git moves a file that collides with a directory or with another type of file.
@@ -120,8 +147,8 @@ func (w *Workspace) runMergeTree(ctx context.Context, merge Merge) (output strin
 	if err != nil {
 		return "", nil, err
 	}
-	commits, directory := strings.Fields(marks), map[bool]string{false: emptyDirectory, true: attributesDirectory}[merge.UsesAttributes]
-	output, err = w.withWorkingTree(directory).RunGit(ctx, append([]string{"merge-tree", "--write-tree", "-z"}, commits...)...)
+	commits = strings.Fields(marks)
+	output, err = w.withAttributes().RunGit(ctx, append([]string{"merge-tree", "--write-tree", "-z"}, commits...)...)
 	switch exitCode := gitrepo.GetExitCode(err); {
 	case exitCode == exitConflict && output != "": // a bad revision has the same exit code
 		return output, commits, nil
@@ -131,8 +158,8 @@ func (w *Workspace) runMergeTree(ctx context.Context, merge Merge) (output strin
 	return output, commits, err
 }
 
-func (w *Workspace) withWorkingTree(directory string) *gitrepo.Repository {
-	return w.WithOptions("-C", filepath.Join(w.directory, directory), "--work-tree=.", "-c", "merge.union.driver="+unionDriver)
+func (w *Workspace) withAttributes() *gitrepo.Repository {
+	return w.WithOptions("-C", filepath.Join(w.directory, attributesDirectory), "--work-tree=.", "-c", "merge.union.driver="+unionDriver)
 }
 
 // parseMergeOutput parses the NUL-terminated fields of `git merge-tree -z`: the tree, a "MODE ID STAGE\tPATH" for each stage

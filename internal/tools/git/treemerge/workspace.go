@@ -10,14 +10,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
-	"github.com/civet-labs/cutlog/internal/tools/git/pathset"
 )
 
 // fast-import can only create commits on a ref.
@@ -104,10 +102,8 @@ func (w *Workspace) initRepository(ctx context.Context) (err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, name := range []string{attributesDirectory, emptyDirectory} {
-		if err := os.Mkdir(filepath.Join(w.directory, name), 0o700); err != nil {
-			return err
-		}
+	if err := os.Mkdir(filepath.Join(w.directory, attributesDirectory), 0o700); err != nil {
+		return err
 	}
 	if w.promisorRemotes, err = w.source.ListPromisorRemotes(ctx); err != nil {
 		return err
@@ -123,19 +119,7 @@ func (w *Workspace) Close() {
 
 // writeObjects returns what fast-import prints for the commands of writeCommands.
 func (w *Workspace) writeObjects(ctx context.Context, writeCommands func(*bufio.Writer) error) (string, error) {
-	importer, err := w.StartGit(ctx, "fast-import", "--quiet", "--done", "--force", "--depth=0")
-	if err != nil {
-		return "", err
-	}
-	defer importer.Close()
-	stream := bufio.NewWriterSize(importer.Stdin, gitrepo.PipeBufferBytes)
-	if err := writeCommands(stream); err != nil {
-		return "", err
-	}
-	fmt.Fprint(stream, "reset refs/scratch\n\ndone\n")
-	flushErr := stream.Flush()
-	output, err := importer.WaitForExit()
-	return output, cmp.Or(err, flushErr)
+	return w.RunFastImport(ctx, "refs/scratch", writeCommands, "--force", "--depth=0")
 }
 
 // WriteBlobs calls produce, whose argument stores a blob and returns its id. The blobs are readable once WriteBlobs has returned.
@@ -185,28 +169,6 @@ func (w *Workspace) EditTree(ctx context.Context, tree string, files []gitrepo.F
 	return "", cmp.Or(err, fmt.Errorf("git fast-import printed %q, expected a tree entry", output))
 }
 
-// ApplyDifferences returns oldTree with the file of newTree at each path of isTaken. differences must be all between the two.
-// It edits the tree that needs fewer edits, because each costs git far more than a comparison does.
-func (w *Workspace) ApplyDifferences(
-	ctx context.Context, oldTree, newTree string, differences [][2]gitrepo.File, isTaken map[string]bool,
-) (string, error) {
-	var taken, kept []gitrepo.File
-	keptFiles, keptDirectories := map[string]bool{}, map[string]bool{}
-	for _, sides := range differences {
-		if path := sides[0].Path; isTaken[path] {
-			taken = append(taken, sides[1])
-		} else if kept = append(kept, sides[0]); sides[0].Mode != 0 {
-			keptFiles[path] = true
-			pathset.AddAncestors(keptDirectories, path)
-		}
-	}
-	collides := func(file gitrepo.File) bool { return pathset.HasCollision(file.Path, keptFiles, keptDirectories) }
-	if len(kept) < len(taken) && !slices.ContainsFunc(taken, collides) {
-		return w.EditTree(ctx, newTree, kept)
-	}
-	return w.EditTree(ctx, oldTree, taken)
-}
-
 // writeCommit starts a commit of tree. parentCommand is empty for the first one of a stream.
 func (w *Workspace) writeCommit(stream *bufio.Writer, mark int, tree, parentCommand string) {
 	fmt.Fprintf(stream, commitHeader+"%sdeleteall\n", mark, parentCommand)
@@ -220,7 +182,7 @@ func (w *Workspace) FindFiles(ctx context.Context, tree string, paths []string) 
 	return gitrepo.Tree{Repository: w.Repository, ID: tree}.FindFiles(ctx, paths)
 }
 
-// SetAttributes writes the .gitattributes files of contents, keyed by path, for the merges that set Merge.UsesAttributes.
+// SetAttributes writes the .gitattributes files of contents, keyed by path, for all later merges.
 func (w *Workspace) SetAttributes(contents map[string][]byte) error {
 	root, err := os.OpenRoot(w.directory)
 	if err != nil {

@@ -1,0 +1,183 @@
+package filehistory
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// UndoSearch finds the changes that a merge gives a side although that side has made and undone them.
+type UndoSearch struct {
+	current origin
+	hunks   []hunk
+	options UndoOptions
+	// additions maps each distinctive line that hunks add to their indexes. isPresent has the lines of current.
+	additions map[string][]int
+	isPresent map[string]bool
+	// held has the features of the previous version, and isClosed those that no older version can affect.
+	held     map[feature]*episode
+	isClosed map[feature]bool
+	// isNewerAuthored is Version.IsAuthored of the previous version.
+	isNewerAuthored bool
+	// isUndone maps the index of each undone hunk to whether the side had its very lines.
+	isUndone map[int]bool
+}
+
+// UndoOptions are the parameters of NewUndoSearch.
+type UndoOptions struct {
+	// IsUnion means that different edits of the same lines do not conflict.
+	IsUnion bool
+	// CountsMergedChanges also counts a change that the side got from the other side, and undid itself.
+	CountsMergedChanges bool
+}
+
+// feature is a part of a hunk that a version may have: an added line, the removal of a line, the whole file, or any edit there.
+type feature struct {
+	hunkIndex int
+	kind      featureKind
+	line      string
+	lineIndex int
+}
+
+type featureKind uint8
+
+const (
+	addedLine featureKind = iota
+	removedLine
+	equalFile
+	touchedRange
+)
+
+// episode is a run of versions with one feature.
+type episode struct {
+	// isExact means that a version had the change itself, and not another edit of those lines.
+	// isExported means that upstream may have taken a version, and edited it in review.
+	isExact, isExported bool
+}
+
+// NewUndoSearch takes a side's file before and after the merge.
+func NewUndoSearch(current, merged File, options UndoOptions) *UndoSearch {
+	s := &UndoSearch{
+		current: newOrigin(current), options: options, additions: map[string][]int{}, isPresent: map[string]bool{},
+		held: map[feature]*episode{}, isClosed: map[feature]bool{}, isUndone: map[int]bool{},
+	}
+	s.hunks = s.current.listHunks(merged)
+	for _, line := range s.current.lines {
+		s.isPresent[line] = true
+	}
+	for index, listed := range s.hunks {
+		for line := range strings.Lines(listed.text) {
+			if indexes := s.additions[line]; merged.isText() && isDistinctive(line) && !slices.Contains(indexes, index) {
+				s.additions[line] = append(indexes, index)
+			}
+		}
+	}
+	return s
+}
+
+// isDistinctive excludes lines such as "}", whose alignment in a diff is arbitrary.
+func isDistinctive(line string) bool {
+	return strings.ContainsFunc(line, func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) })
+}
+
+// listFeatures maps each feature that file has to episode.isExact.
+func (s *UndoSearch) listFeatures(file File) map[feature]bool {
+	features, edits := map[feature]bool{}, s.current.listHunks(file)
+	for _, edit := range edits {
+		for line := range strings.Lines(edit.text) {
+			for _, index := range s.additions[line] {
+				// A merge or a move changes the index of a line, so only a repeated one needs to be at the same index.
+				if !s.isPresent[line] || edit.touches(s.hunks[index]) {
+					features[feature{hunkIndex: index, kind: addedLine, line: line}] = true
+				}
+			}
+		}
+	}
+	for index, target := range s.hunks {
+		for _, edit := range listTouching(edits, target) {
+			features[feature{hunkIndex: index, kind: touchedRange}] = edit == target
+			if edit == target && target.start == wholeFileStart {
+				features[feature{hunkIndex: index, kind: equalFile}] = true
+			}
+			if target.start < 0 {
+				continue
+			}
+			isExact := edit.start >= 0 && (s.options.IsUnion || edit.isShortening() || target.isShortening())
+			for lineIndex := max(edit.start, target.start); lineIndex < min(edit.end, target.end); lineIndex++ {
+				if isDistinctive(s.current.lines[lineIndex]) {
+					features[feature{hunkIndex: index, kind: removedLine, lineIndex: lineIndex}] = isExact
+				}
+			}
+		}
+	}
+	return features
+}
+
+// Add takes the next older version. The first is the side's current one.
+func (s *UndoSearch) Add(version Version) {
+	features := s.listFeatures(version.File)
+	for held, run := range s.held {
+		_, isHeld := features[held]
+		if isHeld && !version.IsParent {
+			continue
+		}
+		delete(s.held, held)
+		if isHeld || !s.isNewerAuthored && !s.options.CountsMergedChanges {
+			s.isClosed[held] = true
+		} else if run.isExact || run.isExported && (!s.options.IsUnion || s.hunks[held.hunkIndex].start < 0) {
+			s.addUndoneHunk(held.hunkIndex, run.isExact)
+		}
+	}
+	if version.IsParent {
+		return
+	}
+	for held, isExact := range features {
+		if s.held[held] == nil && !s.isClosed[held] {
+			if s.isClosed[held] = !s.isNewerAuthored; s.isNewerAuthored {
+				s.held[held] = &episode{}
+			}
+		}
+		if run := s.held[held]; run != nil {
+			run.isExact, run.isExported = run.isExact || isExact, run.isExported || len(version.Exports) > 0
+		}
+	}
+	s.isNewerAuthored = version.IsAuthored
+}
+
+func (s *UndoSearch) addUndoneHunk(index int, isExact bool) {
+	s.isUndone[index] = s.isUndone[index] || isExact
+}
+
+// AddGap says that the older versions are unknown. The side has then made each added line that the oldest version has.
+// An absent line or file may not have existed yet, so that counts only with includesRemovals.
+func (s *UndoSearch) AddGap(includesRemovals bool) {
+	for held, run := range s.held {
+		target := s.hunks[held.hunkIndex]
+		isRemoval := target.text == "" && (target.start >= 0 || target.start == wholeFileStart && target.mode == 0)
+		if held.kind == addedLine || held.kind == touchedRange && run.isExact && (includesRemovals || !isRemoval) {
+			s.addUndoneHunk(held.hunkIndex, true)
+		}
+	}
+}
+
+// Undo is the result of an UndoSearch.
+type Undo struct {
+	// Exists means that the merge has an undone change. IsExact means that it has the very lines of one.
+	Exists, IsExact bool
+	// Remainder is the merged file without the hunks that have such a change.
+	Remainder File
+}
+
+// GetResult returns what the versions so far show.
+func (s *UndoSearch) GetResult() (undo Undo) {
+	var kept []hunk
+	for index, listed := range s.hunks {
+		if isExact, isUndone := s.isUndone[index]; isUndone {
+			undo.Exists, undo.IsExact = true, undo.IsExact || isExact
+		} else {
+			kept = append(kept, listed)
+		}
+	}
+	undo.Remainder = s.current.applyHunks(kept)
+	return undo
+}

@@ -1,0 +1,172 @@
+package lineage
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
+)
+
+// ForeignPaths has the topmost files and directories that a repository lacks and the imports of others have saved.
+// The value false means that the path's history was collected, so it may also be the agents' work.
+type ForeignPaths map[string]bool
+
+// Contains reports whether path is at or below one of the paths.
+func (f ForeignPaths) Contains(path string) bool {
+	for end := len(path); end > 0; end = strings.LastIndexByte(path[:end], '/') {
+		if _, isListed := f[path[:end]]; isListed {
+			return true
+		}
+	}
+	return false
+}
+
+// ListForeignImports returns the imports that are of another repository than commit, and whose files the tree may have, oldest first.
+func (l Lineage) ListForeignImports(ctx context.Context, repository *gitrepo.Repository, commit string) ([]protocol.ImportRecord, error) {
+	if len(l.RootCommits) == 0 {
+		return nil, nil
+	}
+	var foreign []protocol.ImportRecord
+	isOwn := map[string]bool{}
+	for _, record := range slices.Backward(l.ListImportsSinceReplace()) {
+		roots := l.RootCommits[record.Commit]
+		key := strings.Join(roots, " ")
+		if _, isKnown := isOwn[key]; !isKnown {
+			for _, other := range append([]string{record.Commit}, roots...) {
+				mergeBase, err := repository.FindMergeBase(ctx, commit, other)
+				if err != nil {
+					return nil, err
+				}
+				isOwn[key] = isOwn[key] || mergeBase != ""
+			}
+		}
+		if !isOwn[key] {
+			foreign = append(foreign, record)
+		}
+		if IsExactImport(record) {
+			break
+		}
+	}
+	slices.Reverse(foreign)
+	return foreign, nil
+}
+
+// ownershipSearch finds the ForeignPaths of one tree.
+type ownershipSearch struct {
+	Lineage
+	store       *client.Client
+	directories map[string]bool
+	paths       ForeignPaths
+}
+
+// FindForeignPaths takes the result of ListForeignImports, and the files of the own repository.
+func (l Lineage) FindForeignPaths(
+	ctx context.Context, store *client.Client, foreign []protocol.ImportRecord, own gitrepo.Tree,
+) (ForeignPaths, error) {
+	if len(foreign) == 0 {
+		return nil, nil
+	}
+	search := ownershipSearch{l, store, map[string]bool{}, ForeignPaths{}}
+	for directory, err := range own.StreamFields(ctx, "", "ls-tree", "-r", "-d", "-z", "--name-only", "--full-tree", own.ID) {
+		if err != nil {
+			return nil, err
+		}
+		search.directories[directory] = true
+	}
+	retention, err := store.GetRetention(ctx)
+	isSearched := map[uint64]bool{}
+	for _, record := range foreign {
+		position := retention.FindTree(record.Position)
+		if start := l.findStart(record); err == nil && start > 0 && retention.CheckChange(start+1) == nil {
+			err = search.addChanges(ctx, record, start)
+		} else if err == nil && !isSearched[position] {
+			isSearched[position], err = true, search.addTree(ctx, foreign, position)
+		}
+	}
+	ownFiles, findErr := own.FindFiles(ctx, slices.Collect(maps.Keys(search.paths)))
+	maps.DeleteFunc(search.paths, func(path string, _ bool) bool { return ownFiles[path].Mode != 0 || search.directories[path] })
+	return search.paths, cmp.Or(err, findErr)
+}
+
+// findStart returns the position after which the import of record saved, or 0 if it accounts for every file.
+func (l Lineage) findStart(record protocol.ImportRecord) uint64 {
+	for _, attempt := range l.Attempts {
+		if attempt.Commit == record.Commit && attempt.EndPosition == record.Position && !IsExactImport(record) {
+			return attempt.Position
+		}
+	}
+	if IsExactImport(record) {
+		return 0
+	} else if record.Position <= l.LegacyEnd {
+		return l.FindImportAt(record.Position - 1).Position
+	}
+	return record.Position
+}
+
+// getTopmostPath returns the first directory above path that the own repository lacks, or path.
+func (s ownershipSearch) getTopmostPath(path string) string {
+	for index := range len(path) {
+		if path[index] == '/' && !s.directories[path[:index]] {
+			return path[:index]
+		}
+	}
+	return path
+}
+
+// addChanges adds the paths that the import of record has saved, and removes those that it has deleted.
+func (s ownershipSearch) addChanges(ctx context.Context, record protocol.ImportRecord, start uint64) error {
+	if start >= record.Position {
+		return nil
+	}
+	hasPut := map[string]bool{}
+	for published, err := range s.store.ListHistory(ctx, client.HistoryFilter{From: start + 1, To: record.Position}) {
+		if err != nil {
+			return err
+		}
+		for _, operation := range pathedit.ListEdits(published) {
+			if path := s.getTopmostPath(operation.Path); strings.HasSuffix(published.Message, " git commit "+record.Commit) {
+				hasPut[path] = hasPut[path] || operation.Kind == client.KindPut
+			}
+		}
+	}
+	for path, exists := range hasPut {
+		if !exists {
+			for _, err := range s.store.NewSnapshot(record.Position).ListFiles(ctx, path) {
+				if err != nil {
+					return err
+				}
+				exists = true
+				break
+			}
+		}
+		if s.paths[path] = true; !exists {
+			delete(s.paths, path)
+		}
+	}
+	return nil
+}
+
+// addTree adds the files at position whose versions one of foreign may have saved. Agents may have edited every file of a repository,
+// so any other path at the top of the tree is uncertain.
+func (s ownershipSearch) addTree(ctx context.Context, foreign []protocol.ImportRecord, position uint64) error {
+	isImported := map[uint64]bool{}
+	for entry, err := range s.store.NewSnapshot(position).ListFiles(ctx, "") {
+		if err != nil {
+			return err
+		}
+		if _, isKnown := isImported[entry.Version]; !isKnown {
+			index := slices.IndexFunc(foreign, func(record protocol.ImportRecord) bool { return record.Position >= entry.Version })
+			isImported[entry.Version] = index >= 0 && s.findStart(foreign[index]) < entry.Version
+		}
+		if path := s.getTopmostPath(entry.Path); isImported[entry.Version] || !strings.Contains(path, "/") {
+			s.paths[path] = s.paths[path] || isImported[entry.Version]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+package storemerge
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/filehistory"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
+	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
+	"github.com/civet-labs/cutlog/internal/tools/pathedit"
+)
+
+// A merge reads the newest versions of a file up to these limits. Of the older ones it reads the samples, as after a collection.
+const (
+	maxFileVersions     = 10_000
+	maxFileHistoryBytes = 256 << 20
+)
+
+// step is a version whose content is not read yet. It is entry in the store, or blob in git. If both are zero, the file is absent.
+type step struct {
+	filehistory.Version
+	entry client.Entry
+	blob  gitrepo.File
+	// position is the first one at which the store is known to have had it.
+	position uint64
+	// isUnverified means that it may be of another history, so it never changes the merge base.
+	isUnverified bool
+}
+
+// sample is the tree at a position. commit, if set, stands for it below prefix, because the store has collected it.
+type sample struct {
+	position       uint64
+	commit, prefix string
+	isUnverified   bool
+}
+
+// loadSamples returns the trees of the exports and of each repository's newest import, newest first, and the exports that have none.
+func (b *Bases) loadSamples(ctx context.Context) (samples []sample, unknown []export, err error) {
+	isSampled := map[uint64]bool{}
+	for _, listed := range b.exports {
+		added, isCollected := sample{position: listed.Position}, !b.hasTree(listed.Position)
+		isRecorded := slices.ContainsFunc(b.lineage.Imports, func(record protocol.ImportRecord) bool { return record.Commit == listed.Commit })
+		if isSampled[listed.Position] || isCollected && !listed.hasCommit || len(samples) >= maxExportSamples {
+			continue
+		}
+		if isCollected {
+			added.commit, added.isUnverified = listed.Commit, !listed.isVerified
+			if listed.HasPrefix && !isRecorded {
+				if added.prefix, err = lineage.ReadPrefix(ctx, b.merger.source.Repository, listed.Commit); err != nil {
+					return nil, nil, err
+				}
+			}
+		}
+		samples, isSampled[listed.Position] = append(samples, added), true
+	}
+	for _, listed := range b.exports {
+		if !isSampled[listed.Position] && !b.hasTree(listed.Position) && (listed.Position > b.settledPosition || listed.isQuoted) {
+			unknown = append(unknown, listed)
+		}
+	}
+	for _, record := range b.lineage.Imports {
+		if _, isTagged := slices.BinarySearch(b.retention.Tagged, record.Position); isTagged && !isSampled[record.Position] {
+			samples = append(samples, sample{position: record.Position})
+		}
+	}
+	slices.SortStableFunc(samples, func(left, right sample) int { return cmp.Compare(right.position, left.position) })
+	return samples, unknown, nil
+}
+
+// versionLister lists the store's versions of some files. It is safe for concurrent use.
+type versionLister struct {
+	*evidence
+	paths map[string]bool
+	// lookups caches lookUp by sample.
+	lookups sync.Map
+	// gitMutex guards the workspace.
+	gitMutex sync.Mutex
+}
+
+// lookUp returns the state of the file that has had paths in one sample. It reads all of l.paths at once.
+func (l *versionLister) lookUp(ctx context.Context, tree sample, paths []string) (step, error) {
+	load, _ := l.lookups.LoadOrStore(tree, sync.OnceValues(func() (map[string]step, error) {
+		steps := map[string]step{}
+		if tree.commit == "" {
+			entries, err := l.merger.statPaths(ctx, l.merger.store.NewSnapshot(tree.position), l.paths)
+			for _, entry := range entries {
+				steps[entry.Path] = step{entry: entry}
+			}
+			return steps, err
+		}
+		l.gitMutex.Lock()
+		defer l.gitMutex.Unlock()
+		_, fetchErr := l.merger.GetTrees(ctx, tree.commit)
+		files, err := l.merger.FindFiles(ctx, tree.commit, slices.Collect(maps.Keys(l.paths)))
+		for path, file := range files {
+			steps[path] = step{blob: file}
+		}
+		return steps, cmp.Or(fetchErr, err)
+	}))
+	steps, err := load.(func() (map[string]step, error))() //nolint:forcetypeassert // the only type of value
+	var found step
+	for _, path := range slices.Backward(paths) {
+		if steps[path].entry.Version != 0 || steps[path].blob.Mode != 0 {
+			found = steps[path]
+		}
+	}
+	found.position, found.IsAuthored, found.isUnverified = tree.position, true, tree.isUnverified
+	return found, err
+}
+
+// listEdits returns the puts and deletions of paths after floor, oldest first. A deletion's entry has only its path.
+func (l *versionLister) listEdits(ctx context.Context, paths []string) (edits []step, floor uint64, _ error) {
+	if l.retention.Oldest > 1 {
+		floor = min(l.retention.Oldest, l.snapshot.Position())
+	}
+	for _, path := range paths {
+		current, err := l.lookUp(ctx, sample{position: l.snapshot.Position()}, []string{path})
+		filter := client.HistoryFilter{From: floor + 1, To: cmp.Or(current.entry.Version, l.snapshot.Position()), Path: path, NewestFirst: true}
+		if err != nil {
+			return nil, 0, err
+		} else if filter.From > filter.To || isInvalidPath(path) {
+			continue
+		}
+		var versionCount, byteCount uint64
+		for published, err := range l.merger.store.ListHistory(ctx, filter) {
+			if err != nil {
+				return nil, 0, err
+			} else if versionCount++; versionCount > maxFileVersions || byteCount > maxFileHistoryBytes {
+				floor = published.Position
+				break
+			}
+			isAuthored := !l.lineage.IsImported(published)
+			for _, operation := range pathedit.ListEdits(published) {
+				if operation.Path == path {
+					edit := step{entry: pathedit.GetResult(published, operation), position: published.Position}
+					edit.IsAuthored, byteCount = isAuthored, byteCount+operation.Size
+					edits = append(edits, edit)
+				}
+			}
+		}
+	}
+	edits = slices.DeleteFunc(edits, func(edit step) bool { return edit.position <= floor })
+	slices.SortStableFunc(edits, func(left, right step) int { return cmp.Compare(left.position, right.position) })
+	return edits, floor, nil
+}
+
+// listSteps returns the versions of the file that has had paths, newest first. hasGap means that older ones may have existed.
+func (l *versionLister) listSteps(ctx context.Context, paths []string) (steps []step, hasGap bool, _ error) {
+	edits, floor, err := l.listEdits(ctx, paths)
+	existing := map[string]client.Entry{}
+	for _, path := range paths {
+		initial, lookupErr := l.lookUp(ctx, sample{position: floor}, []string{path})
+		existing[path], err = initial.entry, cmp.Or(err, lookupErr)
+	}
+	for index, edit := range edits {
+		if edit.entry.Version != 0 {
+			edit.entry.Mode = cmp.Or(edit.entry.Mode, existing[edit.entry.Path].Mode, client.ModeFile)
+		}
+		existing[edit.entry.Path], edit.entry = edit.entry, client.Entry{}
+		if first := slices.IndexFunc(paths, func(path string) bool { return existing[path].Version != 0 }); first >= 0 {
+			edit.entry = existing[paths[first]]
+		}
+		if index+1 == len(edits) || edits[index+1].position > edit.position {
+			steps = append(steps, edit)
+		}
+	}
+	slices.Reverse(steps)
+	editCount := len(steps)
+	for index, tree := range append([]sample{{position: floor}}, l.samples...) {
+		isCovered := func(path string) bool { return change.HasPrefix(path, tree.prefix) }
+		if err != nil || index > 0 && tree.position >= floor || !slices.ContainsFunc(paths, isCovered) {
+			continue
+		}
+		// The store has had a sampled version since its own position, so the samples in between need no lookup.
+		if last := len(steps) - 1; index > 0 && steps[last].entry.Version != 0 && steps[last].entry.Version <= tree.position {
+			steps[last].position = tree.position
+			continue
+		}
+		var found step
+		found, err = l.lookUp(ctx, tree, paths)
+		if last := len(steps) - 1; index > 0 && found.entry == steps[last].entry && found.blob == steps[last].blob {
+			steps[last].position = tree.position
+		} else {
+			steps = append(steps, found)
+		}
+	}
+	end := l.snapshot.Position() + 1
+	for index := range steps {
+		first, _ := slices.BinarySearch(l.recentExports, steps[index].position)
+		last, _ := slices.BinarySearch(l.recentExports, end)
+		steps[index].Exports, end = l.recentExports[first:last], steps[index].position
+	}
+	if err != nil || floor == 0 || len(steps) == 1 {
+		return steps, false, err
+	}
+	steps, err = l.insertParents(ctx, steps, editCount, paths)
+	return steps, !steps[len(steps)-1].IsParent, err
+}
+
+// insertParents follows each of steps from firstSample on with the file of the imported commit that it descends from.
+func (l *versionLister) insertParents(ctx context.Context, steps []step, firstSample int, paths []string) ([]step, error) {
+	extended := slices.Clone(steps[:firstSample])
+	for _, sampled := range steps[firstSample:] {
+		extended = append(extended, sampled)
+		if parent := l.findImportAt(sampled.position); parent.commit != "" {
+			found, err := l.lookUp(ctx, sample{position: parent.position, commit: parent.commit}, paths)
+			if err != nil {
+				return steps, err
+			}
+			found.IsParent = true
+			extended = append(extended, found)
+		}
+	}
+	return extended, nil
+}
+
+// isRewrittenWithoutChange reports whether agents saved the file at path during the collected history, and left it as an import had.
+// They have then undone a change, and no version in steps shows which.
+func (l *versionLister) isRewrittenWithoutChange(ctx context.Context, stored gitrepo.File, steps []step) (bool, error) {
+	position := steps[0].entry.Version
+	parent := l.findImportAt(position - 1)
+	isImport := func(attempt lineage.Attempt) bool { return attempt.Commit != "" && attempt.ContainsChange(position) }
+	isLater := func(older step) bool {
+		return !older.IsParent && older.position > parent.position && older.position < position
+	}
+	if position == 0 || position > l.retention.Oldest || parent.commit == "" ||
+		slices.ContainsFunc(l.lineage.Attempts, isImport) || slices.ContainsFunc(steps, isLater) {
+		return false, nil
+	}
+	imported, err := l.lookUp(ctx, sample{position: parent.position, commit: parent.commit}, []string{stored.Path})
+	return imported.blob.Mode == stored.Mode && imported.blob.ObjectID == stored.ObjectID, err
+}

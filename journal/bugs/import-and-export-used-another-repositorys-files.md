@@ -1,0 +1,25 @@
+# An import and an export used another repository's files
+
+Found by an independent tester (a model) of import and export. With two repositories in one tree, an export committed all files of the other one.
+An import wrote upstream's edit into the other's similar file, and a directory rename moved the other's files. Each exited with 0.
+
+Cause: nothing knew who owned a path. Whatever the repository lacked counted as the agents' new file.
+
+Fix: `lineage.FindForeignPaths` returns the topmost files and directories that the repository lacks and another repository's import has saved. Agents' new files below such a directory go with it.
+The export excludes them as it excludes paths outside `--prefix`, and builds on its own repository's newest import, so it no longer needs `--parent`. The import drops them from the candidates for renames.
+The evidence is the imports' own changes. After a collection it is each file's version, which still lies in the range of an import's records.
+A path at the root whose versions are all the agents' cannot be attributed then, so the export refuses it, unless `--prefix` or `--skip-unexportable` decides.
+
+Not built: a record for each owned path. Tags are the only durable place, and two repositories may interleave thousands of files. Stores of earlier releases would still need the evidence above.
+
+Cost: in a tree with several repositories, an export reads the other repositories' import changes, and lists the tree to compute its digest.
+
+Still open: a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` still makes the whole tree equal to one commit.
+
+Two related bugs:
+
+- A shallow clone hid a force push of the first repository, whose first import has no root record. Only the first root record is surely another repository's, so any other now needs a full clone.
+- Release f23ab09 wrote no root records. After an upgrade, `gc` dropped the first repository's tree, and its import advised a `--replace` that deleted the second. Each mixed import of that release now counts as a possible repository.
+  Importing the second repository again records its roots, and the error says so.
+
+Tests: test/imports/several_repositories_test.go.

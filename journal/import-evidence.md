@@ -1,0 +1,49 @@
+# An import compares versions, and guesses nothing
+
+This replaces the merge base of [import-merge.md](import-merge.md). What git sees of the store is unchanged.
+
+## The problem
+
+The importer decided by content which exports upstream had taken, moved each across the later imports, and put the result into the merge base.
+An independent tester (a model) found [about 20 ways](bugs/import-guessed-its-merge-base.md) in which that silently dropped one side's work. Each limit, missing commit and conflict in that computation selected a side.
+
+## The rule
+
+Git merges from the real ancestry: the last import and the merged exports whose history hash matches. Two searches in `filehistory` then read a file's versions, newest first.
+
+**`BaseSearch` adds a hunk to the base** if both sides had the base's lines and then exactly that hunk, and agents wrote it. So a squash that either side edits again merges cleanly.
+If a side has returned to the base's lines, equal text proves nothing, and the hunk needs one more fact:
+
+- Agents reverted it: the one upstream commit that introduced it has the trailers of an export that had it. That export must follow the last import, or upstream may be taking it again on purpose.
+- Upstream reverted it: an export had it.
+
+**`UndoSearch` makes a conflict** of each hunk that gives a side what that side made and undid: an added line, a removal, a path, a mode or a whole file. What an import wrote does not count for the store, so a reland applies.
+A different edit of the same lines counts only if agents exported theirs, because a reviewer may have rewritten it.
+
+The store's versions are its retained changes. Before those come samples: the trees of exports and imports, or an export's commit, each followed by the imported commit that it descends from. That parent shows whether agents wrote a line.
+Renames link the paths of a file: git's on both sides, those of single upstream commits, and the files that the store deleted in its last 50,000 operations or since a recent export.
+
+Missing evidence is a conflict of the whole file in four cases: an unsettled export has neither tree nor commit; a recent version is redacted; an earlier release may have exported collected history;
+or the file's version shows that agents rewrote it in collected history without changing it.
+
+## What was tried
+
+| Design | Result |
+| --- | --- |
+| A prototype: a side wins a conflicting hunk if it held the other's text, and the store's versions are the only evidence. | It ended 22 of 36 scripts, with 23.3% conflicts against git's 18.3%. Seven tests got a silently wrong result after `gc` or a rename, and a file with 20,000 versions took 723 MB. |
+| Every undone change conflicts, on both sides. | Upstream's plain revert of a squash would conflict, although an export and upstream's commits decide it. |
+| A squash counts as taken if a commit has several of an export's hunks. | Not built. It is the old guess: a version number in two files passes it. |
+| Every file that agents wrote after a collected export conflicts. | Not built. With nightly collections, that is every file that agents ever edited. |
+| An equal hunk is undone as soon as an older version lacks it. | Wrong: a line that agents had added counted as a removal that they had undone. An episode now ends only at a version with today's lines. |
+
+## What it costs
+
+These were silent, and are conflicts now: agents' revert of a squash without trailers, or of an export from before the last import; upstream's reland of a change that agents had reverted;
+a resolution in git that keeps an earlier text of the agents; and the first upstream change of a file after `redact`, or after `gc` removed its revert. `--on-conflict store` gives the former result for the first.
+
+## What stays open
+
+No disk holds the fact in these cases, so a revert can still be undone:
+
+- Upstream takes a change that is in no retained tree and no commit of the clone, such as a patch or a settled export. `gc` has removed it, and agents also made another change to that file, or had created it.
+- The same change is more than 10,000 versions or 256 MiB back in its file's history.

@@ -1,0 +1,93 @@
+package merges
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+)
+
+func TestImportTakesUpstreamsRelandOfARevertedSquash(t *testing.T) {
+	for name, squash := range map[string]func(*gitFixture, string){
+		"with trailers": (*gitFixture).SquashBranch, "without trailers": (*gitFixture).SquashWithoutTrailers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := campaigntest.StartGitFixture(t, tree{"a": "base\n"})
+			feature := tree{"a": "feature\n", "created": "feature\n"}
+			f.SaveFiles("agent", feature)
+			f.RunCommand(0, "export . --branch night")
+			squash(f, "night")
+			for _, expected := range []tree{{"a": "base\n"}, feature} {
+				f.RunGit("revert", "--no-edit", "HEAD")
+				f.RequireTreeAfterImport("", expected)
+			}
+		})
+	}
+}
+
+func TestChangeThatASideMadeAndUndidIsAConflictWithoutAnExport(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	f := campaigntest.StartGitFixture(t, tree{"agents": text, "upstream": text})
+	f.Run("revert", f.SaveFiles("agent", tree{"agents": text + "patch\n"}))
+	f.SaveFiles("agent", tree{"upstream": text + "patch\n"})
+	f.CommitEdits(tree{"agents": "kept\n" + text + "patch\n", "upstream": text + "patch\n"})
+	f.CommitEdits(tree{"upstream": text})
+	f.RequireConflicts("agents", "upstream")
+	f.RequireTreeAfterImport("--on-conflict store", tree{"agents": "kept\n" + text, "upstream": text + "patch\n"})
+}
+
+func TestImportKeepsARevertWhoseHistoryWasCollected(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"a": "base\n", "b": "1\n"})
+	f.Run("revert", f.SaveFiles("agent", tree{"a": "bad\n"}))
+	f.SaveFiles("agent", tree{"c": "1\n"})
+	f.CollectHistory()
+	f.CommitEdits(tree{"a": "bad\n", "b": "2\n"})
+	f.RequireConflicts("a")
+	f.RequireTreeAfterImport("--on-conflict store", tree{"a": "base\n", "b": "2\n", "c": "1\n"})
+}
+
+func TestUnionFileHasAnExportedLineOnceAfterAnImportDuringItsReview(t *testing.T) {
+	for name, take := range map[string]func(*gitFixture, string){
+		"merge": (*gitFixture).MergeBranch, "squash": (*gitFixture).SquashWithoutTrailers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := campaigntest.StartGitFixture(t, tree{".gitattributes": "log merge=union\n", "log": "0\n"})
+			f.SaveFiles("agent", tree{"log": "0\nagent\n"})
+			f.RunCommand(0, "export . --branch night")
+			f.CommitEdits(tree{"log": "0\nupstream\n"})
+			f.RunCommand(0, "import .")
+			take(f, "night")
+			f.CommitEdits(tree{"log": f.RunGit("show", "main:log") + "\nlater\n"})
+			f.RunCommand(0, "import .")
+			require.ElementsMatch(t, []string{"0", "agent", "upstream", "later"}, strings.Fields(f.ReadStore()["log"]))
+		})
+	}
+}
+
+func TestShallowCloneThatLacksTheBaseOfAMergedExportIsRefused(t *testing.T) {
+	f, expected := campaigntest.StartUndoFixture(t, func(*gitFixture, string) {})
+	for index := range 5 {
+		expected["upstream"] = fmt.Sprint(index)
+		f.CommitEdits(tree{"upstream": expected["upstream"]})
+	}
+	f.RunCommand(0, "import .")
+	f.MergeBranch("first")
+	f.Repository = f.CreateClone("--depth=3")
+	f.RunAdvisedCommands(f.RequireRefusal(1, "import .", "fetch --unshallow"))
+	f.RequireTreeAfterImport("", expected)
+}
+
+// A restore can drop an exported position and give its number to another change.
+func TestMergedExportOfAnotherHistoryIsUpstreamsWork(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"a": "1", "b": "1"})
+	f.SaveFiles("agent", tree{"b": "2"})
+	f.CommitEdits(tree{"a": "lost"})
+	output, exitCode := f.RunShell("GIT_COMMITTER_NAME=cutlog GIT_COMMITTER_EMAIL=cutlog@localhost " +
+		"git commit --amend -m Export -m 'Cutlog-Position: 2\nCutlog-History-Hash: 00'")
+	require.Zero(t, exitCode, output)
+	f.PutImportTag("git-"+f.RunGit("rev-parse", "main")+"-exported-2", 0)
+	f.RequireTreeAfterImport("", tree{"a": "lost", "b": "2"})
+}
