@@ -44,6 +44,8 @@ type fileDetail struct {
 	Saved     *side            `json:"saved"`
 	// Winner is what the tree held instead of Base, if the change lost for that reason.
 	Winner *side `json:"winner"`
+	// HasSoleWinner means that the change which Conflict names made the whole difference between Base and Winner.
+	HasSoleWinner bool `json:"has_sole_winner"`
 	// isBaseExpired means that a collection has removed the base, so that the sides have no patch.
 	isBaseExpired bool
 }
@@ -143,11 +145,22 @@ func (p *page) describeFiles(ctx context.Context, published *change.Published, w
 		for _, conflict := range published.Conflicts {
 			if conflict.Path == difference.Path && (conflict.Reason == change.VersionMismatch || conflict.Reason == change.ModeMismatch) {
 				file.Conflict, file.Winner = &conflict, &side{Entry: omitAbsent(current[len(files)])}
+				file.HasSoleWinner = p.isSoleWinner(ctx, &file)
 			}
 		}
 		files = append(files, file)
 	}
 	return files, nil
+}
+
+// isSoleWinner is false if that is unknown.
+func (p *page) isSoleWinner(ctx context.Context, file *fileDetail) bool {
+	position := file.Conflict.Position
+	if position == 0 || file.Winner.Entry != nil && file.Winner.Entry.Version != position {
+		return false
+	}
+	replaced, err := p.reader.StatFiles(ctx, position-1, []string{file.Conflict.Path})
+	return err == nil && replaced[0].Version == cmp.Or(file.Base, new(change.Entry)).Version
 }
 
 func omitAbsent(entry change.Entry) *change.Entry {
@@ -197,7 +210,9 @@ func (p *page) formatHunks(ctx context.Context, base, entry *change.Entry) (hunk
 			return nil, "The file is too large to compare here.", nil
 		}
 		content, err := p.reader.ReadContent(ctx, *source)
-		if err != nil {
+		if source == base && errors.Is(err, apierror.ContentRedacted) {
+			return nil, "There is no patch, because the base was redacted.", nil
+		} else if err != nil {
 			return nil, "", err
 		}
 		if linediff.IsBinary(content) {

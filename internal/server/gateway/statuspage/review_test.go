@@ -103,7 +103,7 @@ func TestUnusualFilesAndDirectoriesHaveClearViews(t *testing.T) {
 	c.Run("gc", "--before", "2", "--force")
 	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(c.Servers[0])))
 	for index, step := range [][]string{
-		{"change?position=2", "is binary", "too large", "was redacted", "base not retained", "+readable"},
+		{"change?position=2", "is binary", "too large", "was redacted", "base not retained", "the base was collected"},
 		{"change?position=4", "does not decode"},
 		{"change?position=1", "has expired"},
 		{"change?position=3&offset=300", "wide/!"},

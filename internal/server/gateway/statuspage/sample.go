@@ -45,11 +45,14 @@ type sample struct {
 	Histograms map[cluster.NodeID]*histogram `json:"histograms"`
 	// ContendedPaths has the exact path of each of Statistics.ContendedFiles, whose JSON replaces bytes that are not UTF-8.
 	ContendedPaths []change.JSONPath `json:"contended_paths"`
+	// PurgeGeneration rises when content is removed that an open view must not keep.
+	PurgeGeneration uint64 `json:"purge_generation"`
 }
 
 func (p *page) takeSample(ctx context.Context, _ url.Values) (result sample, err error) {
 	detailContext, cancel := context.WithTimeout(ctx, detailTimeout)
 	defer cancel()
+	result.PurgeGeneration = p.dialer.Views.Get().Retention.PurgeGeneration
 	result.Histograms = map[cluster.NodeID]*histogram{}
 	var group sync.WaitGroup
 	var mutex sync.Mutex

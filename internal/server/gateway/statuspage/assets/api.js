@@ -14,7 +14,7 @@ const ERROR_SUMMARIES = {
   invalid_argument: "Invalid input",
 };
 
-// Dispatches "response", whose detail is the Response.
+// Dispatches "response", whose detail is the Response, and "sample", whose detail is the cluster's state.
 export const gatewayEvents = new EventTarget();
 
 export function convertError({ code, message }) {

@@ -31,7 +31,7 @@ function createFile(file, { position, agent, status }) {
   const sides = [status === "applied" ? createSide("", file.saved, file, { path, at: position }) :
     createSide(createElement("b", { className: "conflict" }, `Not applied: ${agent}`), file.saved, file, { path, change: position })];
   if (file.winner) {
-    const title = conflict.position ? `Applied: ${conflict.agent} at position ${conflict.position}` : "In the tree";
+    const title = file.has_sole_winner ? `Applied: ${conflict.agent} at position ${conflict.position}` : "In the tree: all changes since the base";
     sides.push(createSide(createElement("b", { className: "applied" }, title), file.winner, file, { path, at: position }));
   }
   return createElement("article", {},

@@ -11,6 +11,7 @@ export function createElement(tag, properties, ...children) {
 export const createNote = (...children) => createElement("p", { className: "muted" }, ...children);
 export const createControls = (...children) => createElement("div", { className: "controls" }, ...children);
 export const createError = (error) => createElement("p", { className: "degraded", role: "alert" }, error.message);
+export const createFailure = (error, retry) => [createError(error), error.isPermanent ? "" : createElement("button", { onclick: retry }, "Retry")];
 
 // A cell is a node, a string, or an array of them.
 export const createRow = (...cells) => createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, ...[cell].flat())));
@@ -33,7 +34,7 @@ export function createPanel(loadChildren) {
     try {
       panel.replaceChildren(...await loadChildren());
     } catch (error) {
-      panel.replaceChildren(createError(error), error.isPermanent ? "" : createElement("button", { onclick: loadPanel }, "Retry"));
+      panel.replaceChildren(...createFailure(error, loadPanel));
     }
   }
   loadPanel();

@@ -9,9 +9,12 @@ export function formatURL(base, query = {}) {
   return text ? `${base}?${text}` : base;
 }
 
+// The page prints positions with commas.
+const parseValue = (name, text) => ["at", "to", "position"].includes(name) && /^\d{1,3}(,\d{3})+$/.test(text) ? text.replaceAll(",", "") : text;
+
 export function parseRoute() {
   const [, name, text] = location.hash.match(/^#?([^?]*)\??(.*)$/);
-  const pairs = [...text.matchAll(/([^&=]+)=([^&]+)/g)].map(([, key, value]) => [key, decodeComponent(value)]);
+  const pairs = [...text.matchAll(/([^&=]+)=([^&]+)/g)].map(([, key, value]) => [key, parseValue(key, decodeComponent(value))]);
   return { name: name || "status", query: Object.fromEntries(pairs) };
 }
 

@@ -1,5 +1,5 @@
 // The cluster's health, figures and plots.
-import { fetchJSON, NO_RESPONSE } from "./api.js";
+import { fetchJSON, gatewayEvents, NO_RESPONSE } from "./api.js";
 import { createElement, createRow, getElement, updateChildren } from "./dom.js";
 import { createLink } from "./routes.js";
 import { formatCount, formatLine, getText } from "./text.js";
@@ -102,6 +102,16 @@ function renderState(problems) {
   updateChildren(getElement("problems"), ...problems.map((problem) => createElement("li", {}, problem)));
 }
 
+let recentPositions = [];
+
+// A sample's position was read at an unknown moment of its request, so slow samples are compared over a longer time.
+function computeSaveRate({ time, duration, status: { position } }) {
+  const earlier = recentPositions.findLast((sample) => duration + sample.duration < time - sample.time);
+  recentPositions = [...recentPositions, { time, duration, position }].filter((sample) => time - sample.time <= PLOT_MILLISECONDS);
+  if (!earlier?.position || position < earlier.position) return null;
+  return (1000 * (position - earlier.position)) / (time + duration / 2 - earlier.time - earlier.duration / 2);
+}
+
 function renderSample(current, previous) {
   const { position, nodes, problems } = current.status;
   renderState(problems ?? []);
@@ -114,10 +124,7 @@ function renderSample(current, previous) {
   getElement("checkpoint-age").textContent = archive?.checkpoint_number ? `${formatCount(archive.checkpoint_age_seconds)} s` : "none";
   renderBusiestNode(current.status);
   if (current.statistics) renderStatistics(current.statistics, current.contended_paths);
-  // A sample's position was read at an unknown moment of its request.
-  const isComparable = previous && current.duration + previous.duration < current.time - previous.time;
-  const rate = isComparable && previous.status.position > 0 ? (1000 * (position - previous.status.position)) / (current.time - previous.time) : -1;
-  addPoint("rate-plot", current.time, rate >= 0 ? rate : null, formatCount);
+  addPoint("rate-plot", current.time, computeSaveRate(current), formatCount);
   for (const role of ["logserver", "sequencer"]) {
     addPoint(`${role}-plot`, current.time, previous ? computeP99(role, current, previous) : null, formatMilliseconds);
   }
@@ -134,6 +141,7 @@ export async function pollSamples(previous) {
   let current;
   try {
     current = { ...(await fetchJSON("page/sample")), time, duration: performance.now() - time };
+    gatewayEvents.dispatchEvent(new CustomEvent("sample", { detail: current }));
     renderSample(current, previous);
     document.body.classList.remove("stale");
   } catch (error) {
