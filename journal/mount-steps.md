@@ -53,4 +53,5 @@ Three alternating runs of each version, on 4 cores of a busy machine that also r
 Each step opens and verifies the state in the command and again in the mount, and a sync surveys the local directories twice more. A sync holds up to 256 MiB of content in memory.
 
 A command that outlives its mount now fails at its next step. A save that has applied by then is recorded by the next command.
+A command that is stopped inside its step delays opens until it continues, for at most 10 minutes. The waiting programs can be killed.
 `stat` can show the old attributes between the end of the step and the notifications, which precede the end of the command.

@@ -12,6 +12,8 @@
 | A killed sync brought back a file whose deletion was saved. | The claim ended one transaction before the position moved. | Both are one transaction. | `TestSavedDeletionStaysClaimedUntilHeadMoves` |
 | `sed -i` on an edited file gave EIO during an outage. | The directory's listing was gone after a sync, a new mount or an eviction. | The listings of local directories are loaded in advance, and are never evicted. | `TestEditedFilesNeedNoClusterAfterASyncOrAMount` |
 
-Two more were found by reading, and have no test. If the state does not open after a sync, lazy files now give EIO instead of their old content, and each request tries again. An `lstat` error of a directory is no longer reported as success.
+Two more were found by reading. If the state does not open after a sync, lazy files now give EIO instead of their old content, and each request tries again (`TestLazyFilesGiveIOErrorsUntilTheStateOpensAfterAStep`).
+An `lstat` error of a directory is no longer reported as success; that has no test.
+The first fix for the redacted file kept its mark after a saved deletion, so the file would have returned (`TestSavedDeletionOfAnUnreadableFileIsClaimed`).
 
 **Cost.** A mount lists its local directories before it is ready, and keeps those listings in memory. After a failed listing, a directory that the sync removed stays visible until a later command.

@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/mounttest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/mountlock"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/statedb"
 )
 
 func TestEditedFilesNeedNoClusterAfterASyncOrAMount(t *testing.T) {
@@ -60,6 +61,24 @@ func TestRedactedRuleFileGivesIOErrors(t *testing.T) {
 	require.ErrorIs(t, err, syscall.EIO)
 	require.ErrorIs(t, os.WriteFile(mounted.getPath("local.env"), nil, 0o666), syscall.EIO)
 	require.Equal(t, "*.env\n", mounted.runScript("cutlog sync >/dev/null; touch local.env; cutlog changes; cat .gitignore"))
+}
+
+func TestLazyFilesGiveIOErrorsUntilTheStateOpensAfterAStep(t *testing.T) {
+	mounted := startFixture(t, tree{"lazy": "1", "edited": "1"}).startMount()
+	mounted.writeFile("edited", "2")
+	mounted.readTree()
+	lock, err := mountlock.Acquire(mounted.directory, mountlock.WriteLockPath)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, lock.Release()) }()
+	statePath := filepath.Join(lock.GetBackingDirectory(), statedb.Path)
+	require.NoError(t, lock.SetAccess(mountlock.AccessTree))
+	require.NoError(t, os.Rename(statePath, statePath+".away"))
+	require.Error(t, lock.SetAccess(mountlock.AccessNone))
+	_, err = os.ReadFile(mounted.getPath("lazy"))
+	require.ErrorIs(t, err, syscall.EIO)
+	require.Equal(t, "2", mounted.readFile("edited"))
+	require.NoError(t, os.Rename(statePath+".away", statePath))
+	require.Equal(t, "1", mounted.readFile("lazy"))
 }
 
 // Each operation runs with one more free inode than the last, until it succeeds.

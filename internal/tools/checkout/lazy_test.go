@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/platform/codec"
+	"github.com/civet-labs/cutlog/internal/tools/checkout/pendingsave"
 )
 
 func createLazyCheckout(t *testing.T) *Checkout {
@@ -64,4 +65,17 @@ func TestRecoveryOfASyncKeepsAResetBase(t *testing.T) {
 	overlay, err := local.LoadOverlay()
 	require.NoError(t, err)
 	require.Equal(t, read, overlay.ClaimedFiles["file"])
+}
+
+func TestSavedDeletionOfAnUnreadableFileIsClaimed(t *testing.T) {
+	local := createLazyCheckout(t)
+	require.NoError(t, local.updateState(func(state *transaction) error {
+		return state.commitBlockedUpdate(&update{target: client.Entry{Path: "file", Mode: client.ModeFile}, action: actionAwaitRepair})
+	}))
+	journal := saveJournal{checkout: local, records: map[string]record{"file": {}}}
+	require.NoError(t, journal.BeginSave(pendingsave.Record{}))
+	require.NoError(t, journal.FinishSave(client.Outcome{Status: client.StatusApplied, Position: 2}))
+	overlay, err := local.LoadOverlay()
+	require.NoError(t, err)
+	require.True(t, overlay.IsClaimed("file"))
 }

@@ -224,7 +224,7 @@ func (t *transaction) replaceRecord(path string, next *record) error {
 
 // markUnaligned keeps the value undecodableBase, which at worst makes the next sync read the file again.
 func (t *transaction) markUnaligned(path string) error {
-	if t.Bucket(unalignedBucket).Get([]byte(path)) != nil {
+	if mark := t.Bucket(unalignedBucket).Get([]byte(path)); mark != nil && string(mark) != unreadableTarget {
 		return nil
 	}
 	return t.Bucket(unalignedBucket).Put([]byte(path), []byte{})

@@ -181,6 +181,7 @@ func (f *fileSystem) setAccess(command *commandHandle, threadID uint32, access m
 // Until then, each request verifies the node that it uses.
 func (f *fileSystem) finishStep() error {
 	previousPosition, previousDirectories := f.overlay.Position, maps.Clone(f.overlay.ClaimedDirectories)
+	wasUnloaded := f.overlayError != nil
 	err := f.openCheckout()
 	f.mutex.Lock()
 	step := f.step
@@ -192,8 +193,10 @@ func (f *fileSystem) finishStep() error {
 	}
 	f.mutex.Unlock()
 	<-f.namespaceLock
-	if step != nil {
+	if step != nil || wasUnloaded {
 		f.revalidateNodes(previousPosition, previousDirectories)
+	}
+	if step != nil {
 		f.mutex.Lock()
 		f.tree.PinCachedListings(maps.Keys(f.overlay.ClaimedDirectories))
 		step.finishTime = time.Now()
