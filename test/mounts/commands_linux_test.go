@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"regexp"
 	"syscall"
 	"testing"
 
@@ -139,6 +140,17 @@ func TestAssertReadLosesIfAReadFileChanged(t *testing.T) {
 	mounted.writeFile("edited", "4")
 	mounted.runCommand(exitConflict, "save", "--assert-read")
 	require.Contains(t, f.RunIn(f.CreateCheckout(), 1, "save", "--assert-read").Stderr, "only in a mount")
+}
+
+func TestSyncDoesNotHideAChangeOfAReadFile(t *testing.T) {
+	f := startFixture(t, tree{"lazy": "1", "claimed": "1", "deleted": "1", "read-again": "1", "own": "1", "edited": "1"})
+	mounted := f.startMount()
+	mounted.runScript("touch claimed; cat lazy claimed deleted read-again own; echo 2 >own; cutlog save own; echo 2 >edited")
+	f.SaveFiles("other", tree{"lazy": "2", "claimed": "2", "deleted": absent, "read-again": "2"})
+	mounted.runScript("cutlog sync; cat read-again")
+	output := f.RunIn(mounted.directory, exitConflict, "save", "--assert-read").Stderr
+	require.Equal(t, []string{"claimed: v", "deleted: v", "lazy: v"}, regexp.MustCompile(`\S+: v`).FindAllString(output, -1), output)
+	mounted.runCommand(0, "save", "--assert-read")
 }
 
 func TestSyncWithholdsFilesThatLazyRulesExpose(t *testing.T) {

@@ -3,6 +3,7 @@ package checkout
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,10 +15,18 @@ import (
 )
 
 // listAssertedVersions returns the base version of each tracked file at or below the asserted paths. A path without any has version 0.
+// A file that was read in a mount has the version of that read.
 func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Client, options SaveOptions) (map[string]uint64, error) {
-	paths, err := c.listAssertedPaths(options)
+	reads, err := c.loadAssertedReads(options)
 	if err != nil {
 		return nil, err
+	}
+	paths := slices.Clone(options.AssertedPaths)
+	for path, version := range reads {
+		if version == 0 {
+			paths = append(paths, path)
+			delete(reads, path)
+		}
 	}
 	storedFiles, err := c.listFilesAtHead(ctx, store, paths)
 	if err != nil {
@@ -46,6 +55,7 @@ func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Clien
 				}
 			}
 		}
+		maps.Copy(versions, reads)
 		return nil
 	})
 }
@@ -83,12 +93,14 @@ func (c *Checkout) findFailedAssertions(
 	}
 	c.UnlockMount()
 	entries, err := store.NewSnapshot(position).StatFiles(ctx, slices.Sorted(maps.Keys(versions)))
+	var failedPaths []string
 	for _, entry := range entries {
 		if entry.Version != versions[entry.Path] {
+			failedPaths = append(failedPaths, entry.Path)
 			failed = append(failed, Omission{entry.Path, "it is asserted, and has changed in the store"})
 		}
 	}
-	return failed, err
+	return failed, errors.Join(err, c.forgetReadVersions(failedPaths))
 }
 
 // addAssertions asserts each of versions whose path the change does not write. A write has the same base.

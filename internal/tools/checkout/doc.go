@@ -83,8 +83,9 @@
 //   - "backing/": The only entry below a mount: a lazy checkout, with a ".cutlog" of its own.
 //   - "arriving/": In a lazy checkout, the files of a claim until they are in the tree. Each name is the SHA-256 of the
 //     path.
-//   - "reads": In a lazy checkout, the paths that were read, each followed by a NUL. A save of all edits renames it
-//     to "reads.moved", merges that into "reads.saving" through "reads.merged", and deletes the result if it applies.
+//   - "reads": In a lazy checkout, "/VERSION/PATH" and a NUL for each read. Earlier releases wrote "PATH", which means
+//     version 0: that of the checkout at the save. A save renames the file to "reads.moved", and merges that into
+//     "reads.saving" through "reads.merged". A save of all edits deletes the result if it applies.
 //
 // # Buckets of state.db
 //

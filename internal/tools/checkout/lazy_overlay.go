@@ -95,6 +95,9 @@ type Base struct {
 // GetEntryBase returns the base of a file that derives from entry.
 func GetEntryBase(entry *client.Entry) Base { return Base{getEntryState(entry), entry.Version} }
 
+// GetVersion returns 0 for none.
+func (b Base) GetVersion() uint64 { return b.version }
+
 // IsClaimed reports whether the stored file at path, if there is one, is hidden.
 func (o *Overlay) IsClaimed(path string) bool {
 	_, isClaimed := o.ClaimedFiles[path]

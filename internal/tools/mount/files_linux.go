@@ -134,7 +134,7 @@ func (f *fileSystem) recordRead(opened *node, threadID uint32, isReadOnly bool) 
 		f.addReader(opened, path, threadID)
 	}
 	if opened.entry != nil || f.overlay.IsClaimed(path) {
-		if err := f.reads.recordPath(path, f.command != nil); err != nil {
+		if err := f.reads.recordPath(path, f.getBase(opened, path).GetVersion(), f.command != nil); err != nil {
 			f.options.ReportError(err)
 		}
 	}

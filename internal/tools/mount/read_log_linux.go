@@ -14,29 +14,29 @@ import (
 type readLog struct {
 	root *os.Root
 	file *os.File
-	// isLogged holds the hashes of the paths in file and in pending.
-	isLogged map[uint64]struct{}
-	pending  []byte
+	// loggedVersions has the last version of each path in file and in pending, by the path's hash.
+	loggedVersions map[uint64]uint64
+	pending        []byte
 }
 
 // recordPath logs path. During a command, a save may rename the log at any time, and then may not see path in it.
-func (l *readLog) recordPath(path string, isCommandRunning bool) error {
+func (l *readLog) recordPath(path string, version uint64, isCommandRunning bool) error {
 	for {
-		l.addPath(path)
+		l.addPath(path, version)
 		if err := l.flush(); err != nil || !isCommandRunning || !l.detectRotation() {
 			return err
 		}
 	}
 }
 
-func (l *readLog) addPath(path string) {
-	if l.isLogged == nil {
-		l.isLogged = map[uint64]struct{}{}
+func (l *readLog) addPath(path string, version uint64) {
+	if l.loggedVersions == nil {
+		l.loggedVersions = map[uint64]uint64{}
 	}
 	hash := xxhash.Sum64String(path)
-	if _, isLogged := l.isLogged[hash]; !isLogged {
-		l.isLogged[hash] = struct{}{}
-		l.pending = append(append(l.pending, path...), 0)
+	if logged, isLogged := l.loggedVersions[hash]; !isLogged || logged != version {
+		l.loggedVersions[hash] = version
+		l.pending = checkout.AppendRead(l.pending, path, version)
 	}
 }
 
@@ -64,6 +64,6 @@ func (l *readLog) detectRotation() bool {
 		return false
 	}
 	l.file.Close()
-	l.file, l.isLogged = nil, nil
+	l.file, l.loggedVersions = nil, nil
 	return true
 }

@@ -38,15 +38,20 @@ type staleRead struct {
 	overlapsCommand, isReplacementRead bool
 }
 
+func (f *fileSystem) getBase(file *node, path string) checkout.Base {
+	if file.entry != nil {
+		return checkout.GetEntryBase(file.entry)
+	}
+	return f.overlay.ClaimedFiles[path]
+}
+
 // addReader follows each open of path for reading.
 func (f *fileSystem) addReader(opened *node, path string, threadID uint32) {
 	if opened.reads == nil {
 		opened.reads = new(nodeReads)
 	}
 	reads := opened.reads
-	if reads.base, reads.command = f.overlay.ClaimedFiles[path], f.command; opened.entry != nil {
-		reads.base = checkout.GetEntryBase(opened.entry)
-	}
+	reads.base, reads.command = f.getBase(opened, path), f.command
 	reads.threads = slices.DeleteFunc(reads.threads, func(other uint32) bool { return other == threadID })
 	reads.threads = append(reads.threads[max(len(reads.threads)+1-maxReaderThreads, 0):], threadID)
 	f.forgetStaleReader(path, threadID)
