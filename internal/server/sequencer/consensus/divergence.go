@@ -2,16 +2,20 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 // ErrDiverged is the error after which the owner must start the node on an empty storage.
-var ErrDiverged = errors.New("the leader's log has replaced a committed entry that holds no command")
+var ErrDiverged = errors.New("the Raft state differs from the group's, and holds no command that the group lacks")
 
 // CheckDiverged fails if the node can never catch up, and a current voter has every command that it has applied.
 // The entries after those are the ones that Raft would overwrite if the node had not learned of its last commit.
 func (n *Node) CheckDiverged() error {
+	if n.gate.isBootstrapObsolete {
+		return fmt.Errorf("%w: the group has formed from another bootstrap", ErrDiverged)
+	}
 	if n.isDiverged() && n.gate.sharedPoint != nil && *n.gate.sharedPoint == n.config.GetCommitPoint() {
 		return ErrDiverged
 	}

@@ -76,6 +76,10 @@ type gate struct {
 	// query is that of the round in progress; its nonce is 0 if there is none.
 	query     protocol.QueryGate
 	responses map[cluster.NodeID]*protocol.GateResponse
+	// mismatchedPeers have responded to this round with another initial state, and so count as unresponsive.
+	mismatchedPeers []cluster.NodeID
+	// isBootstrapObsolete means that this node has only its initial state, and that the group has formed from another.
+	isBootstrapObsolete bool
 	// needsEvaluation is set when the round must be evaluated again.
 	needsEvaluation bool
 	roundStart      time.Duration
@@ -148,6 +152,9 @@ func (g *gate) handleResponse(peer cluster.NodeID, response *protocol.GateRespon
 	if g.query.Nonce == 0 || response.Query != g.query || g.isOfAnotherBootstrap(response) {
 		return
 	}
+	if !g.admitInitialState(peer, response) {
+		return
+	}
 	if g.host.observeIncarnations(response.Incarnations); g.query.Nonce == 0 {
 		return
 	}
@@ -216,7 +223,7 @@ func (g *gate) startRound(fenceTerm uint64) {
 	g.query = protocol.QueryGate{Nonce: g.config.Random.Uint64() | 1, FenceTerm: fenceTerm, Applied: g.config.GetCommitPoint()}
 	g.processID = cmp.Or(g.processID, g.query.Nonce)
 	g.query.Process = g.processID
-	g.responses = map[cluster.NodeID]*protocol.GateResponse{}
+	g.responses, g.mismatchedPeers = map[cluster.NodeID]*protocol.GateResponse{}, nil
 	g.roundStart, g.sendTime, g.needsEvaluation = g.clocks.now, g.clocks.now, true
 }
 

@@ -17,11 +17,14 @@ func (g *gate) findWaitReason() string {
 	if copies := g.listUnconfirmedCopies(); len(copies) > 0 {
 		return DescribeCopiedVoters(g.config.joinNames(copies), "")
 	}
-	if g.isOverridden && !g.isWithinStragglerTimeout() {
+	if g.isOverridden && !g.isWithinStragglerTimeout() && len(g.mismatchedPeers) == 0 {
 		return ""
 	}
 	for _, membership := range g.listMemberships() {
-		if waitReason := g.checkVoters(membership); waitReason != "" {
+		if waitReason := g.checkVoters(membership); waitReason != "" && len(g.mismatchedPeers) > 0 {
+			return fmt.Sprintf("its bootstrap differs from that of %s in the nodes of the cluster file, the archive or the restored checkpoint; "+
+				`see "Different bootstraps" in docs/status.md`, g.config.joinNames(slices.Sorted(slices.Values(g.mismatchedPeers))))
+		} else if waitReason != "" {
 			return waitReason
 		}
 	}

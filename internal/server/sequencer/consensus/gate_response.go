@@ -7,6 +7,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
+// bootstrapIndex is that of the entry which stands for the initial state.
+const bootstrapIndex = 1
+
 type peerQuery struct {
 	peer  cluster.NodeID
 	query protocol.QueryGate
@@ -70,4 +73,17 @@ func (g *gate) getBootstrapVersion() uint32 {
 // isOfAnotherBootstrap tells a new bootstrap from the state of a release without history IDs. Raft would merge their logs.
 func (g *gate) isOfAnotherBootstrap(response *protocol.GateResponse) bool {
 	return response.Applied.Index != 0 && g.applied.Entry.Index != 0 && response.BootstrapVersion != g.getBootstrapVersion()
+}
+
+// admitInitialState refuses a voter whose bootstrap wrote another state. Raft takes all first entries for equal.
+func (g *gate) admitInitialState(peer cluster.NodeID, response *protocol.GateResponse) bool {
+	g.mismatchedPeers = slices.DeleteFunc(g.mismatchedPeers, func(id cluster.NodeID) bool { return id == peer })
+	if response.Applied.Index == 0 || g.applied.Entry.Index == 0 ||
+		cluster.GetBootstrapDigest(response.BootstrapIDs) == cluster.GetBootstrapDigest(g.config.ListBootstrapIDs()) {
+		return true
+	}
+	delete(g.responses, peer)
+	g.mismatchedPeers, g.needsEvaluation = append(g.mismatchedPeers, peer), true
+	g.isBootstrapObsolete = g.isBootstrapObsolete || g.log.flushedLast.Index == bootstrapIndex && response.Applied.Index > bootstrapIndex
+	return false
 }

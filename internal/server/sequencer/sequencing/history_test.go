@@ -2,11 +2,13 @@ package sequencing
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/raftstoretest"
 )
@@ -33,4 +35,43 @@ func TestVoterTellsItsOwnBootstrapDiskFromALaterBootstrap(t *testing.T) {
 		h.machines[2].Step(h.now, protocol.AddressOf(1), &protocol.UpdateView{View: *offered})
 		require.Equal(t, expected, h.machines[2].env.Views.Get().HistoryID)
 	}
+}
+
+func TestVotersWithDifferentInitialStatesFormNoGroup(t *testing.T) {
+	h := newHarness(t, 1)
+	restoredID, plainID := makeView(1).NewBootstrapID([]byte("checkpoint"), true), makeView(1).NewBootstrapID(nil, true)
+	for index, bootstrapID := range []string{restoredID, restoredID, plainID} {
+		h.startBootstrappedVoter(cluster.NodeID(index+1), bootstrapID)
+	}
+	for range 2 {
+		h.advanceTime(10 * time.Second)
+		require.Empty(t, h.views.Get().HistoryID)
+		require.Contains(t, h.machines[1].GetRaftNode().GetStatus().Waiting, "its bootstrap differs from that of sequencer-3")
+		require.Contains(t, h.machines[3].GetRaftNode().GetStatus().Waiting, "its bootstrap differs from that of sequencer-1, sequencer-2")
+		h.machines[1].GetRaftNode().OverrideGate()
+	}
+	h.startBootstrappedVoter(3, makeView(1).NewBootstrapID([]byte("checkpoint"), false))
+	h.waitUntil("the history has an ID", func() bool { return h.views.Get().HistoryID != "" })
+	require.NotContains(t, h.views.Get().BootstrapIDs, plainID)
+
+	// A later bootstrap must not replay the group's log on its own state.
+	h.expectedError = consensus.ErrDiverged
+	h.startBootstrappedVoter(3, plainID)
+	h.waitUntil("the voter discards its state", func() bool { return h.machines[3] == nil })
+	h.storages[3] = nil
+	h.startNode(3)
+	h.waitUntil("the voter has the group's state", func() bool { return h.machines[3].env.State.View.HistoryID != "" })
+}
+
+func TestBootstrapDigestCoversAllButTheAddresses(t *testing.T) {
+	getDigest := func(edit func(*cluster.View)) string {
+		view := makeView(1)
+		edit(view)
+		return cluster.GetBootstrapDigest([]string{view.NewBootstrapID(nil, false)})
+	}
+	expected := getDigest(func(*cluster.View) {})
+	require.Equal(t, expected, getDigest(func(view *cluster.View) { view.Nodes[0].Address = "127.0.0.1:9" }))
+	require.NotEqual(t, expected, getDigest(func(view *cluster.View) { view.Nodes[0].Host = "other" }))
+	require.NotEqual(t, expected, getDigest(func(view *cluster.View) { view.Shards = nil }))
+	require.NotEqual(t, expected, getDigest(func(view *cluster.View) { view.ArchiveURL = "file:///archive" }))
 }
