@@ -16,7 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/rpc/auth"
+	"github.com/civet-labs/cutlog/internal/platform/durable"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
@@ -26,7 +26,7 @@ import (
 type hostReplacement struct {
 	command                       *cobra.Command
 	sequencers                    *control.Client
-	views                         *cluster.ViewHolder
+	dialer                        *transport.Dialer
 	directory                     string
 	oldHost, newHost, zone        string
 	startTimeout, progressTimeout time.Duration
@@ -56,7 +56,7 @@ func newClusterReplaceHostCommand() *cobra.Command {
 				r.startTimeout, r.progressTimeout)
 		}
 		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
-			r.sequencers, r.views = control.NewClient(dialer), dialer.Views
+			r.sequencers, r.dialer = control.NewClient(dialer), dialer
 			if err := r.sequencers.FetchView(ctx); err != nil {
 				return err
 			}
@@ -75,10 +75,11 @@ func listHostNodes(view *cluster.View, host string) []cluster.Node {
 
 // replaceNodes uses ctx only for the first request.
 func (r *hostReplacement) replaceNodes(ctx context.Context) error {
-	view := r.views.Get()
+	view := r.dialer.Views.Get()
 	leaving := listHostNodes(view, r.oldHost)
 	if len(leaving) == 0 {
 		if slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool { return cluster.IsSameHost(node.Host, r.oldHost) }) {
+			r.updateClusterFiles()
 			return printText(r.command, "%s has no nodes left\n", r.oldHost)
 		}
 		return fmt.Errorf("the cluster has never had a host %q; `cutlog status --json` lists the hosts", r.oldHost)
@@ -110,6 +111,7 @@ func (r *hostReplacement) replaceNodes(ctx context.Context) error {
 			}
 		}
 	}
+	r.updateClusterFiles()
 	for index, node := range leaving {
 		if node.Role == cluster.Gateway {
 			r.command.PrintErrf("in CUTLOG_SERVER and in load balancers, replace %s with %s\n", node.Address, successors[index].Address)
@@ -118,17 +120,23 @@ func (r *hostReplacement) replaceNodes(ctx context.Context) error {
 	return printText(r.command, "replaced %s with %s\n", r.oldHost, r.newHost)
 }
 
+func (r *hostReplacement) updateClusterFiles() {
+	warnOfOutdatedFiles(r.command, r.directory, updateClusterFiles(r.command, r.dialer, r.directory))
+}
+
+// getRecordPath names the file that holds oldHost once this replacement has begun.
+func (r *hostReplacement) getRecordPath() string {
+	return filepath.Join(r.directory, hostsDirectoryName, r.newHost, "replaced-host")
+}
+
 // validateNewHost refuses a host that is in service, whose nodes would count as successors although they replace nothing.
-// The successors of an interrupted command have a duty only after a node of oldHost has begun to leave.
+// The view cannot tell those from the successors of an interrupted command, which a repair may have given a duty.
 func (r *hostReplacement) validateNewHost(view *cluster.View) error {
-	if slices.ContainsFunc(view.Nodes, func(node cluster.Node) bool {
-		_, isDraining := view.FindDrain(node.ID)
-		return cluster.IsSameHost(node.Host, r.oldHost) && (node.Removed || isDraining)
-	}) {
+	if recorded, err := os.ReadFile(r.getRecordPath()); err == nil && cluster.IsSameHost(string(recorded), r.oldHost) {
 		return nil
 	}
 	for _, node := range listHostNodes(view, r.newHost) {
-		if !node.Removed && !node.Spare && node.Role != cluster.Gateway {
+		if !node.Removed && !node.Spare {
 			return fmt.Errorf("%s already runs %s; name a new host, or move the nodes of %s with `cutlog node add` and `cutlog node remove`",
 				r.newHost, node.Name, r.oldHost)
 		}
@@ -138,32 +146,17 @@ func (r *hostReplacement) validateNewHost(view *cluster.View) error {
 
 // writeCredentials keeps those that exist, because the operator may have copied them.
 func (r *hostReplacement) writeCredentials(view *cluster.View) (hostDirectory string, _ error) {
-	file, err := clusterfile.Load(filepath.Join(r.directory, clusterfile.Name))
-	if err != nil {
+	if _, err := loadOperatorFile(r.directory, view); err != nil {
 		return "", err
 	}
-	if file.ClusterID != view.ClusterID {
-		return "", fmt.Errorf("%s is of cluster %s, but the servers are of cluster %s", r.directory, file.ClusterID, view.ClusterID)
-	}
-	hostDirectory = filepath.Join(r.directory, hostsDirectoryName, r.newHost)
-	if _, err := os.Stat(filepath.Join(hostDirectory, clusterfile.Name)); err == nil {
-		return hostDirectory, nil
-	}
-	authority, err := auth.LoadAuthority(r.directory)
-	if err != nil {
-		return "", err
-	}
-	// The new host finds the cluster at the addresses of its file, whose nodes may all have been replaced.
-	voters := view.ListVoters()
-	for index, listed := range file.Nodes {
-		if member, _ := view.FindNodeByName(listed.Name); member.Removed && !view.IsReplaced(member.ID) && len(voters) > 0 {
-			voter, _ := view.FindNode(voters[0])
-			if voters = voters[1:]; !slices.ContainsFunc(file.Nodes, func(other clusterfile.Node) bool { return other.Address == voter.Address }) {
-				file.Nodes[index].Address = voter.Address
-			}
+	r.updateClusterFiles() // the new host finds the cluster at the addresses of its file
+	hostDirectory = filepath.Dir(r.getRecordPath())
+	if _, err := os.Stat(filepath.Join(hostDirectory, clusterfile.Name)); err != nil {
+		if _, err := addHostDirectory(r.directory, r.newHost); err != nil {
+			return "", err
 		}
 	}
-	return writeHostDirectory(r.directory, file, authority, r.newHost)
+	return hostDirectory, durable.WriteFile(r.getRecordPath(), []byte(r.oldHost), 0o644)
 }
 
 // planSuccessors returns a node on host for each of leaving, with its role and port, and those of them that view lacks.

@@ -46,7 +46,7 @@ func newNodeAddCommand() *cobra.Command {
 		if err := added.Validate(); err != nil {
 			return newUsageError("%v", err)
 		}
-		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+		return runMembershipChange(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			if isHostOmitted && cluster.IsLoopbackAddress(added.Address) && !isHostInAddress(dialer.Views.Get().Nodes[0]) {
 				added.Host = added.Name // each process is a failure domain of its own
 			}
@@ -85,7 +85,7 @@ func newNodeAddShardCommand() *cobra.Command {
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, names []string) error {
-		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+		return runMembershipChange(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			view, err := control.NewClient(dialer).AddNodes(ctx, nil, names)
 			if err != nil {
 				return err

@@ -51,7 +51,7 @@ func newNodeRemoveCommand() *cobra.Command {
 			return newUsageError("if %s still runs behind a partition, it can acknowledge saves that are then lost too; "+
 				"make sure that it is stopped; then run:\n  %s", name, formatCommandAssumingStopped(command, append(*assumedNames, name)))
 		}
-		return runAdminRequest(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
+		return runMembershipChange(command, flags, func(ctx context.Context, dialer *transport.Dialer) error {
 			sequencers := control.NewClient(dialer)
 			if err := checkAssumedNames(dialer.Views.Get(), *assumedNames); err != nil {
 				return err

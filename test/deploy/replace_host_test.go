@@ -1,6 +1,7 @@
 package deploy
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -34,6 +36,17 @@ func (d *deployment) replaceHostInOneCommand(oldHost string) (newHost string) {
 	return newHost
 }
 
+func (d *deployment) waitUntilNodesRun(host string) {
+	for _, member := range d.loadFile().Nodes {
+		testcluster.WaitUntil(d.t, func() error {
+			if member.Host == host && node.FindLockHolder(filepath.Join(d.directory, host, member.Name)) == 0 {
+				return fmt.Errorf("%s does not run", member.Name)
+			}
+			return nil
+		})
+	}
+}
+
 func listDuties(status cluster.Status, host string) (duties []string) {
 	for _, node := range status.Nodes {
 		if node.Host == host && !node.Spare {
@@ -48,7 +61,7 @@ func TestEachHostIsReplacedByOneCommand(t *testing.T) {
 	d := startDeployment(t)
 	require.Zero(t, d.invoke("content", "put", "file").ExitCode)
 	hosts := slices.Clone(d.hosts)
-	// The fourth new host has a cluster file none of whose nodes remain.
+	originalFile := d.loadFile()
 	for index := range len(d.hosts) + 1 {
 		oldHost, isDead := hosts[index], index%2 == 0
 		duties := listDuties(d.waitUntilHealthy(), oldHost)
@@ -65,6 +78,25 @@ func TestEachHostIsReplacedByOneCommand(t *testing.T) {
 		require.False(t, slices.ContainsFunc(status.Nodes, func(node cluster.NodeStatus) bool { return node.Host == oldHost }))
 	}
 	require.Equal(t, "content", d.run("cat", "file"))
+	d.hosts = hosts[len(hosts)-len(d.hosts):]
+	for _, host := range d.hosts {
+		file, err := clusterfile.Load(filepath.Join(d.directory, "config", "hosts", host, clusterfile.Name))
+		require.NoError(t, err)
+		require.Equal(t, d.loadFile(), file)
+		require.ElementsMatch(t, d.hosts, file.GetView().ListHosts(file.GetView().ListVoters()))
+	}
+
+	// A host that has kept an earlier cluster file, none of whose nodes remain, loses its data.
+	host := d.hosts[0]
+	d.stopHost(host)
+	require.NoError(t, originalFile.Save(filepath.Join(d.directory, "config", "hosts", host, clusterfile.Name)))
+	d.startHost(host)
+	d.waitUntilNodesRun(host)
+	d.stopHost(host)
+	require.NoError(t, os.RemoveAll(filepath.Join(d.directory, host)))
+	d.startHost(host)
+	d.waitUntilNodesRun(host)
+	d.waitUntilHealthy()
 	require.Contains(t, d.run("cluster", "replace-host", "config", hosts[0], hosts[3]), "has no nodes left")
 	require.Equal(t, 1, d.invoke("", "cluster", "replace-host", "config", "unknown.example", "new.example").ExitCode)
 }
@@ -83,6 +115,9 @@ func TestInterruptedReplacementOfAHostResumes(t *testing.T) {
 func TestHostInServiceIsRefusedAsAReplacement(t *testing.T) {
 	t.Parallel()
 	d, newHost := startDeployment(t), testcluster.PickLoopbackHost()
+	// A removed node of the old host is no evidence of an interrupted command.
+	d.run("node", "add", "removed", "--role", "gateway", "--address", d.hosts[0]+":7700")
+	d.removeNode("removed")
 	before := d.waitUntilHealthy()
 	result := d.invoke("", "cluster", "replace-host", "config", d.hosts[0], d.hosts[1], "--progress-timeout", "1s")
 	require.Equal(t, 1, result.ExitCode)

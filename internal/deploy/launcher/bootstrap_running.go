@@ -7,10 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
@@ -29,6 +30,8 @@ var ErrAlreadyBootstrapped = errors.New("a cluster is bootstrapped once, and thi
 
 // bootstrapParameters is the body of a request to node.BootstrapPath.
 type bootstrapParameters struct {
+	// Nodes are those of the requesting host, so that all voters get the same.
+	Nodes   []clusterfile.Node
 	Archive string
 	RestoreSource
 }
@@ -40,10 +43,15 @@ func (b Bootstrap) RunOnVoters(ctx context.Context, clusterFilePath string, tlsC
 	if dialer.PollViews(ctx); dialer.Views.Get().HistoryID != "" {
 		return b.describeRunningCluster(ctx, dialer)
 	}
-	if _, err := os.Stat(getMembershipPath(clusterFilePath, b.File)); err == nil {
-		return fmt.Errorf("%s lists a removed voter or host; stop `cutlog serve`, empty the data directories, and bootstrap on each host",
+	recorded, err := LoadMembership(clusterFilePath, b.File)
+	if err != nil {
+		return err
+	}
+	if b.File.ListsDeparted(recorded) || !slices.Equal(b.File.GetView().ListVoters(), recorded.GetView().ListVoters()) {
+		return fmt.Errorf("%s lists outdated voters or hosts; stop `cutlog serve`, empty the data directories, and bootstrap on each host",
 			clusterFilePath)
 	}
+	b.File = recorded
 	// No voter is changed unless all are empty: the others may be replacements, which must copy the state of that one.
 	if err := requestOfVoters(ctx, dialer, transport.Request{Method: http.MethodGet, Path: node.BootstrapPath}); err != nil {
 		return fmt.Errorf("a cluster is bootstrapped once, while every voter runs on an empty directory: %w", err)
@@ -51,7 +59,7 @@ func (b Bootstrap) RunOnVoters(ctx context.Context, clusterFilePath string, tlsC
 	if _, _, err := b.prepareArchive(ctx); err != nil {
 		return err
 	}
-	body, err := json.Marshal(bootstrapParameters{b.File.Archive, b.RestoreSource})
+	body, err := json.Marshal(bootstrapParameters{b.File.Nodes, b.File.Archive, b.RestoreSource})
 	if err != nil {
 		return err
 	}
@@ -106,7 +114,8 @@ func (b Bootstrap) NewVoterBootstrap(name string) func(context.Context, json.Raw
 			return err
 		}
 		directory := b.DataDirectory
-		b.File.Archive, b.RestoreSource, b.DataDirectory = parameters.Archive, parameters.RestoreSource, filepath.Dir(filepath.Clean(directory))
+		b.File.Nodes, b.File.Archive = parameters.Nodes, parameters.Archive
+		b.RestoreSource, b.DataDirectory = parameters.RestoreSource, filepath.Dir(filepath.Clean(directory))
 		voter, _ := b.File.GetView().FindNodeByName(name)
 		return b.writeInitialStates(ctx, map[cluster.NodeID]string{voter.ID: directory})
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/consensus"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
 )
 
 // editStoppedNodes calls edit with the nodes' directories in dataDirectory, while it holds their locks.
@@ -180,8 +181,8 @@ func checkOwnArchive(directory *node.StoppedDirectory) error {
 	if url := directory.GetArchiveURL(); url != "" && url != archive.DevURL {
 		return fmt.Errorf("%s is of a cluster with the archive %[2]s, and lacks what that cluster has trimmed; "+
 			"restore from the archive instead, into empty directories: "+
-			"`cutlog cluster bootstrap --restore %[2]s --archive NEW_URL`, or `cutlog dev` with the same flags",
-			directory.Path, url)
+			"`cutlog cluster bootstrap --restore %[3]s --archive NEW_URL`, or `cutlog dev` with the same flags",
+			directory.Path, url, gitformat.QuoteShellWord(url))
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 	views := cluster.NewNodeViewHolder(file.GetView())
 	node.RestoreViews(options.DataDirectory, views)
 	for {
-		successor := followHistory(ctx, views, file.GetView(), tlsConfig, logger, startNodes)
+		successor := followHistory(ctx, views, file.GetView(), ListRecordedMembers(options.ClusterFile, file), tlsConfig, logger, startNodes)
 		if successor == nil {
 			node.RestoreViews(options.DataDirectory, views) // the nodes may have a view that is newer than the last poll
 			recordView(views.Get())
@@ -67,7 +67,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 
 // followHistory passes the views of one history to observe. It returns a view of the history that replaces it, or nil when ctx ends.
 func followHistory(
-	ctx context.Context, views *cluster.ViewHolder, clusterFile *cluster.View, tlsConfig *tls.Config, logger *slog.Logger,
+	ctx context.Context, views *cluster.ViewHolder, clusterFile, recorded *cluster.View, tlsConfig *tls.Config, logger *slog.Logger,
 	observe func(*cluster.View),
 ) (successor *cluster.View) {
 	dialer := transport.NewDialer(views, 0, tlsConfig)
@@ -79,6 +79,9 @@ func followHistory(
 	follower.Go(func() { views.Follow(ctx, observe) })
 	for ctx.Err() == nil {
 		poll := dialer.PollViews(ctx)
+		if views.Get().Version == 0 && recorded != nil {
+			poll = dialer.PollMembers(ctx, recorded)
+		}
 		if len(poll.ForeignNodes) > 0 {
 			if successor = node.FindSuccessorHistory(ctx, clusterFile, views.Get(), tlsConfig); successor != nil {
 				break

@@ -133,11 +133,12 @@ func (h *ViewHolder) storeView(view *View) {
 }
 
 // overrideAddresses returns a copy of view with the addresses of overrides. A node that has rejoined keeps that of its name.
+// A restore frees the IDs and names of removed nodes, so an override of another host is of another node.
 func overrideAddresses(view *View, overrides []Node) *View {
 	view = view.Clone()
 	addresses := map[string]string{}
 	for _, override := range overrides {
-		if listed, found := view.FindNode(override.ID); found && listed.Name == override.Name {
+		if listed, found := view.FindNode(override.ID); found && listed.Name == override.Name && IsSameHost(listed.Host, override.Host) {
 			addresses[override.Name] = override.Address
 		}
 	}

@@ -13,7 +13,7 @@ import (
 // GET only checks that it would. The body of a PUT is JSON for Options.Bootstrap.
 const BootstrapPath = "/internal/bootstrap"
 
-const maxBootstrapRequestBytes = 64 << 10
+const maxBootstrapRequestBytes = 4 << 20
 
 // bootstrapRequest ends a boot, because the role must close its store first.
 type bootstrapRequest struct{ parameters json.RawMessage }

@@ -106,13 +106,15 @@ func (p *process) findSelf(ctx context.Context) (cluster.Node, error) {
 	}
 }
 
-// pollMembersKnownToSiblings takes addresses from the other data directories of this host, because every node of
-// the cluster file may have been replaced. Such a directory may be stale, so it gives nothing but addresses.
+// pollMembersKnownToSiblings takes addresses from this host's other data directories or its record of the membership, because
+// every node of the cluster file may have been replaced. Those may be stale, so they give nothing but addresses.
 func (p *process) pollMembersKnownToSiblings(ctx context.Context) {
 	views := cluster.NewNodeViewHolder(p.options.ClusterFile)
 	RestoreViews(filepath.Dir(filepath.Clean(p.DataDirectory)), views)
 	if views.Get().Version > p.Views.Get().Version {
 		p.ClientDialer.PollMembers(ctx, views.Get())
+	} else if p.options.RecordedMembers != nil {
+		p.ClientDialer.PollMembers(ctx, p.options.RecordedMembers)
 	}
 }
 

@@ -32,9 +32,9 @@ type RemovalPlanner struct {
 // RemoveNode edits view, a copy of the applied view, so that the node that request names leaves.
 func (p *RemovalPlanner) RemoveNode(view *cluster.View, request *protocol.ControlRequest) (err error) {
 	node, found := view.FindNodeByName(request.Name)
-	wasReplaced := view.IsReplaced(node.ID)
+	replacement, wasReplaced := view.FindReplacement(node.ID)
 	isRecomputable := node.Role == cluster.Indexer || node.Role == cluster.Resolver || node.Role == cluster.Aggregator
-	if isRecomputable && !node.Removed && !view.IsReserve(node) && !view.IsDraining(node.ID) {
+	if isRecomputable && (replacement.IsVacant || !node.Removed && !view.IsReserve(node) && !view.IsDraining(node.ID)) {
 		_, _ = p.activateSpare(view, node) // without a spare, the role shrinks
 	}
 	switch view.DeleteReplacement(node.ID); {
