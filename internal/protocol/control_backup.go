@@ -12,6 +12,8 @@ var (
 	ListRestorePoints = defineCall[Empty, RestorePointList](211, "ListRestorePoints", getControlProfile)
 	// PollRebuild is PollBackup for an archive whose objects are lost for good. It lets the leader write to an emptied one.
 	PollRebuild = defineCall[ProgressRequest, Progress](212, "PollRebuild", getControlProfile)
+	// PollFlush with Goal 0 asks for a checkpoint of the head and the tags. That is no backup, so it displaces none.
+	PollFlush = defineCall[ProgressRequest, Progress](214, "PollFlush", getControlProfile)
 )
 
 // RestorePointList has the last marker, and what the scrub has found in its checkpoints.

@@ -26,6 +26,8 @@ const (
 func Supervise(ctx context.Context, host string, options NodeOptions, file *clusterfile.File, tlsConfig *tls.Config, logger *slog.Logger) {
 	var group sync.WaitGroup
 	defer group.Wait()
+	nodeContext, stopNodes := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopNodes()
 	var running sync.Map // a set of node names
 	recordView := func(view *cluster.View) {
 		if err := recordMembership(options.ClusterFile, file, view); err != nil {
@@ -43,7 +45,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 			if _, isRunning := running.LoadOrStore(member.Name, nil); !isRunning {
 				group.Go(func() {
 					defer running.Delete(member.Name)
-					superviseNode(ctx, member.Name, options, logger.With("node", member.Name))
+					superviseNode(nodeContext, member.Name, options, logger.With("node", member.Name))
 				})
 			}
 		}
@@ -58,6 +60,7 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 		if successor == nil {
 			node.RestoreViews(options.DataDirectory, views) // the nodes may have a view that is newer than the last poll
 			recordView(views.Get())
+			writeFinalCheckpoint(views, tlsConfig, logger)
 			return
 		}
 		views = cluster.NewNodeViewHolder(file.GetView())

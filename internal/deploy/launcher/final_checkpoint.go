@@ -1,0 +1,35 @@
+package launcher
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/control"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
+)
+
+const (
+	// finalCheckpointTimeout leaves the nodes half of the 10 s after which a container is killed.
+	finalCheckpointTimeout = 5 * time.Second
+	// finalLeaderTimeout is short because the last hosts of a stopping cluster have no leader.
+	finalLeaderTimeout = time.Second
+)
+
+// writeFinalCheckpoint precedes a stop of nodes, whose disks may be discarded next. It logs a failure.
+func writeFinalCheckpoint(views *cluster.ViewHolder, tlsConfig *tls.Config, logger *slog.Logger) {
+	if views.Get().ArchiveURL == "" {
+		return
+	}
+	dialer := transport.NewDialer(views, 0, tlsConfig)
+	defer dialer.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), finalCheckpointTimeout)
+	defer cancel()
+	leaderTimer := time.AfterFunc(finalLeaderTimeout, cancel)
+	defer leaderTimer.Stop()
+	if err := control.NewClient(dialer).FlushToArchive(ctx, func(string) { leaderTimer.Stop() }); err != nil {
+		logger.Warn("the archive may lack the last saves, so keep the data directories until `cutlog backup` has succeeded", "cause", err)
+	}
+}

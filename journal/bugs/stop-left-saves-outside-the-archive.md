@@ -1,0 +1,20 @@
+# A clean stop left the last saves outside the archive
+
+**Found by** an independent tester (a model) of users' reports.
+
+**Symptom.** `cutlog dev` got SIGTERM, printed nothing and exited 0. Its disk was discarded, as a container's is. The restore had 1 of 6 files.
+
+**Cause.** A stop was not among the triggers of a checkpoint.
+
+**Fix.** Before `dev` or `serve` stops its nodes, it asks the leader for a checkpoint of the head and the tags. It warns if it cannot confirm one.
+A host does not know whether the whole cluster is stopping, so every host does this.
+
+**Rejected.** Requesting a backup needs no new call, but only 100 backups are kept, so restarts would displace confirmed ones.
+A checkpoint in the leader's own shutdown comes too late, because the indexers stop at the same time.
+
+**Cost.** One call in an unchanged cluster, and otherwise one checkpoint, during which the nodes still serve. The wait ends after 5 s, after 1 s without a leader,
+and at once while checkpoints fail. The last hosts of a cluster that is stopped in turn have no leader, so they warn even if the archive is complete.
+
+**Limits.** Saves that are applied after the signal may miss the checkpoint. `serve --node` requests none.
+
+**Tests.** `TestFlushArchivesTheHeadAndIsNoBackup`, `TestStopArchivesTheLastSavesOrWarns`.
