@@ -99,12 +99,15 @@ func (m *HistoryVerdict) Code(c *codec.Coder) {
 type QueryStoredTails struct {
 	Nonce    uint64
 	Segments []SegmentID
+	// Cuts has the last record with a position of each of Segments that can get further cuts.
+	Cuts []SegmentTail
 }
 
 // Code implements codec.Value.
 func (m *QueryStoredTails) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Slice(c, &m.Segments, codec.Uint)
+	codec.Values(c, &m.Cuts)
 }
 
 // StoredTails has the last readable sequence of each queried segment, or 0. It is shorter than the query if a read failed.
@@ -113,6 +116,8 @@ type StoredTails struct {
 	Tails []uint64
 	// Gaps has, in order, the sequences from 1 through each tail that are absent or whose header is damaged. They have no anchor.
 	Gaps []SegmentRange
+	// MaxUncutBase is the highest base version in the records after the query's Cuts.
+	MaxUncutBase uint64
 }
 
 // Code implements codec.Value.
@@ -120,4 +125,5 @@ func (m *StoredTails) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Nonce)
 	codec.Slice(c, &m.Tails, codec.Uint)
 	codec.Values(c, &m.Gaps)
+	codec.Uint(c, &m.MaxUncutBase)
 }

@@ -11,7 +11,7 @@ The declaration appends to the file, so the point survives. If an acknowledged s
 
 Always dropping the records is simpler, but a copy of a stopped cluster would lose acknowledged saves.
 
-**Limit.** A log server learns commit points from the responses to its heartbeats. If it accepted a save on a later base and stopped before any such response, its copy still passes.
+**Limit.** A log server learns commit points from the responses to its heartbeats. If it accepted a save on a later base and stopped before any such response, its copy passed. [A later fix](restore-trusted-a-lagging-commit-point.md) reads the bases.
 
 **Cost.** Copies of running or killed log servers, and those from before cluster version 4, lose their saves without a position.
 

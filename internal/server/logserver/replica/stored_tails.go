@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
@@ -14,9 +17,9 @@ type tailScan struct {
 	isReading bool
 	response  protocol.StoredTails
 	// stored, unless nil, describes the segment after those of response.Tails, which has been read through lastRead.
-	stored   *storedSegment
-	lastRead uint64
-	readable logstore.SequenceSet
+	stored        *storedSegment
+	lastRead, cut uint64
+	readable      logstore.SequenceSet
 }
 
 // handleQueryStoredTails takes a retransmission as the signal to resume a scan that the storage was too busy for.
@@ -57,7 +60,10 @@ func (s *tailScan) readHeaders(reader logstore.RecordReader, budget int) error {
 			if err != nil {
 				return err
 			}
-			s.stored, s.lastRead, s.readable = &stored, 0, nil
+			s.stored, s.lastRead, s.readable, s.cut = &stored, 0, nil, math.MaxUint64
+			if index := slices.IndexFunc(s.query.Cuts, func(cut protocol.SegmentTail) bool { return cut.Segment == id }); index >= 0 {
+				s.cut = s.query.Cuts[index].Tail
+			}
 		}
 		for _, held := range s.stored.held {
 			for sequence := max(held.First, s.lastRead+1); sequence <= min(held.Last, s.stored.tail.Last); sequence++ {
@@ -67,6 +73,7 @@ func (s *tailScan) readHeaders(reader logstore.RecordReader, budget int) error {
 				header, err := reader.ReadHeader(id, sequence)
 				if err == nil {
 					s.readable.Add(sequence, sequence)
+					s.recordBases(header, sequence)
 				} else if !isRecordLost(err) {
 					return err
 				}
@@ -76,6 +83,17 @@ func (s *tailScan) readHeaders(reader logstore.RecordReader, budget int) error {
 		s.finishSegment(id)
 	}
 	return nil
+}
+
+// recordBases ignores an invalid header, whose change the resolvers reject.
+func (s *tailScan) recordBases(encoded []byte, sequence uint64) {
+	var header change.Header
+	if sequence <= s.cut || change.ParseHeader(encoded, sequence, &header) != nil {
+		return
+	}
+	for _, operation := range header.Operations {
+		s.response.MaxUncutBase = max(s.response.MaxUncutBase, operation.BaseVersion)
+	}
 }
 
 func (s *tailScan) finishSegment(id protocol.SegmentID) {

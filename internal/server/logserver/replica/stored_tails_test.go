@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -34,4 +36,24 @@ func TestStoredTailsListEveryUnreadableRecord(t *testing.T) {
 		}}
 		require.Equal(t, []protocol.StoredTails{expected}, takeMessages[protocol.StoredTails](shard))
 	}
+}
+
+func TestStoredTailsReportTheHighestBaseOfUncutRecords(t *testing.T) {
+	shard, a, _, _ := newTestShard(t, 1)
+	segment := shard.openSegment()
+	for index, base := range []uint64{9, 7, 5} {
+		header := change.Header{Operations: []change.Operation{{Kind: change.Delete, Path: "file", BaseVersion: base}}}
+		record := protocol.Record{Sequence: uint64(index + 1), Header: codec.Append(nil, &header)}
+		record.Checksum = record.ComputeChecksum()
+		a.sendRecord(segment, record)
+	}
+	a.flush()
+	a.Step(shard.now, protocol.AddressOf(100), &protocol.QueryStoredTails{
+		Segments: []protocol.SegmentID{segment.ID}, Cuts: []protocol.SegmentTail{{Segment: segment.ID, Tail: 1}},
+	})
+	for a.storage.HasPendingReads() {
+		a.storage.CompleteReads(shard.now, a.Replica)
+	}
+	shard.deliverMessages()
+	require.Equal(t, []protocol.StoredTails{{Tails: []uint64{3}, MaxUncutBase: 7}}, takeMessages[protocol.StoredTails](shard))
 }

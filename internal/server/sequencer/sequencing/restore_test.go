@@ -114,6 +114,19 @@ func TestRestoreDropsUncutRecordsThatMayBeNewerOnlyAfterTheCommand(t *testing.T)
 	}
 }
 
+func TestRestoreDoesNotKeepAnUncutRecordWithALaterBase(t *testing.T) {
+	runSurvey := func(h *harness, maxUncutBase uint64) *state.State {
+		return h.serveSurvey(func(_ cluster.NodeID, query *protocol.QueryStoredTails) *protocol.StoredTails {
+			require.Equal(t, []protocol.SegmentTail{{Segment: query.Segments[0], Tail: 2}}, query.Cuts)
+			return &protocol.StoredTails{Nonce: query.Nonce, Tails: []uint64{3}, MaxUncutBase: maxUncutBase}
+		})
+	}
+	require.NotNil(t, runSurvey(newRestoringHarness(t), 2))
+	h := newRestoringHarness(t)
+	require.Nil(t, runSurvey(h, 3))
+	require.True(t, h.requireNamedPosition("is based on version 3", 2).Logs["a"].Last.Closed)
+}
+
 func TestRestoreIgnoresThePositionOfAnEmptyNode(t *testing.T) {
 	h := newRestoringHarness(t)
 	h.heartbeats[indexerID].Witness = protocol.WitnessReport{Origin: protocol.OriginEmpty}

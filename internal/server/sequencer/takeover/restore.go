@@ -83,6 +83,9 @@ func (c *Controller) listLossCauses(survey *tailSurvey) (causes []string) {
 	if survey.missingRecord != "" {
 		causes = append(causes, survey.missingRecord)
 	}
+	if survey.maxUncutBase > c.State.LastPosition { // a log server's commit point is only that of its last heartbeat
+		causes = append(causes, fmt.Sprint("a save without a position is based on version ", survey.maxUncutBase))
+	}
 	if c.State.Loss != "" {
 		causes = append(causes, "they had lost commits")
 	}

@@ -37,6 +37,8 @@ type tailSurvey struct {
 	missingRecord string
 	// uncutHolders are the log servers that have records without a position, or could not tell.
 	uncutHolders map[cluster.NodeID]bool
+	// maxUncutBase is the highest base version in those records.
+	maxUncutBase uint64
 }
 
 // storedRecords is what one log server can read of a segment: the records through tail, except those in gaps.
@@ -103,7 +105,10 @@ func (s *tailSurvey) queryServers() (awaited []cluster.NodeID) {
 		s.nextQuery = s.Now + surveyRetryInterval
 		query := &protocol.QueryStoredTails{Nonce: s.nonce}
 		for index := range s.page {
-			query.Segments = append(query.Segments, s.page[index].ID)
+			surveyed := &s.page[index]
+			if query.Segments = append(query.Segments, surveyed.ID); s.State.Segments[surveyed.ID] != nil {
+				query.Cuts = append(query.Cuts, protocol.SegmentTail{Segment: surveyed.ID, Tail: surveyed.Cut})
+			}
 		}
 		for _, id := range awaited {
 			s.Sender.Send(protocol.AddressOf(id), query)
@@ -120,6 +125,7 @@ func (s *tailSurvey) addResponse(from cluster.NodeID, response *protocol.StoredT
 		s.responses[from] = nil
 		return
 	}
+	s.maxUncutBase = max(s.maxUncutBase, response.MaxUncutBase)
 	gaps := map[protocol.SegmentID][]protocol.SegmentRange{}
 	for _, gap := range response.Gaps {
 		gaps[gap.Segment] = append(gaps[gap.Segment], gap)
