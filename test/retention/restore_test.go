@@ -192,7 +192,7 @@ func TestMistakenArchivesAreRefused(t *testing.T) {
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(owner.Directory)))
 	requireFailure(t, runFailingDev(t, copyDirectory), "two clusters cannot share the archive")
 	requireFailure(t, owner.Invoke(testcluster.Invocation{Arguments: []string{"cluster", "restore-copies", "--data-dir", copyDirectory}}),
-		"cutlog cluster bootstrap --restore "+archiveURL)
+		"cutlog cluster bootstrap --restore '"+archiveURL+"'")
 }
 
 func TestUnusableServicesAreRefusedBeforeAnythingDependsOnThem(t *testing.T) {
