@@ -197,13 +197,14 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 	if err != nil {
 		return err
 	}
-	lastPath := c.query.Get("start_after")
+	lastPath, isInsideMember := c.query.Get("start_after"), false
 	listRemaining := func() iter.Seq2[reader.File, error] { return listFiles(source, lastPath) }
 	err = streamElements(output, needed, listRemaining, func(file reader.File) error {
 		lastPath = file.Path
 		hasFiles.Store(true)
 		if file.Content != nil || file.Size == 0 {
 			_, err := archive.WriteFile(file)
+			isInsideMember = err != nil
 			return err
 		}
 		// The content is loaded first, so that a failure falls between two members.
@@ -213,21 +214,24 @@ func (c *call) sendArchive(needed streamMemory, listFiles func(source *reader.Re
 		} else if err != nil {
 			return err
 		}
-		if lacksContent, err := archive.WriteFile(file); err != nil || !lacksContent {
+		lacksContent, err := archive.WriteFile(file)
+		if lacksContent {
+			err = output.writeItem(item)
+		} else {
 			item.Release()
-			return err
 		}
-		return output.writeItem(item)
+		isInsideMember = err != nil
+		return err
 	})
 	switch prefix := c.query.Get("prefix"); {
 	case err == nil && prefix != "" && !hasFiles.Load() && !c.query.Has("start_after"):
 		err = apierror.New(apierror.NotFound, "there is no directory %q at position %s", prefix, c.writer.Header().Get("Cutlog-Position"))
 	case err == nil:
 		err = cmp.Or(archive.Close(), output.flush(), output.body.flushToClient())
-	case apierror.IsUnreadable(err) && output.hasStarted():
-		// The client would retry a connection that is only aborted.
-		writeError := cmp.Or(archive.WriteFailure(apierror.EncodeBody(err)), output.flush(), output.body.flushToClient())
-		if writeError == nil && !c.request.ProtoAtLeast(1, 1) {
+	case !isInsideMember && !output.hasLostOverflow && output.hasStarted():
+		// tar accepts a stream that ends between two members. Inside a member, the error would pass for content.
+		writeError := cmp.Or(archive.WriteFailure(apierror.EncodeBody(c.maskDenial(err))), output.flush(), output.body.flushToClient())
+		if writeError == nil && apierror.IsUnreadable(err) && !c.request.ProtoAtLeast(1, 1) {
 			return nil // the abort is a reset here, which would discard the unsent error
 		}
 	}

@@ -45,6 +45,8 @@ type stream struct {
 	isYielding bool
 	overflow   *spool.Buffer
 	unsentItem *spool.Reader
+	// hasLostOverflow means that a part of the output was not sent, so nothing may follow.
+	hasLostOverflow bool
 }
 
 func (c *call) newStream(contentType string) *stream {
@@ -113,10 +115,11 @@ func (s *stream) sendOverflow() error {
 		unsent, s.unsentItem = io.MultiReader(unsent, s.unsentItem), nil
 	}
 	s.isYielding = false
-	if err := s.waitForWrite(); err != nil {
-		return err
+	err := s.waitForWrite()
+	if err == nil {
+		_, err = s.body.ReadFrom(unsent)
 	}
-	_, err := s.body.ReadFrom(unsent)
+	s.hasLostOverflow = err != nil
 	return err
 }
 

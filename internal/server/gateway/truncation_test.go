@@ -1,6 +1,8 @@
 package gateway_test
 
 import (
+	"archive/tar"
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,4 +40,27 @@ func TestTruncatedArchiveFailsOverHTTP10(t *testing.T) {
 			require.Error(t, err, "the body ended after %d bytes", byteCount)
 		})
 	}
+}
+
+// GNU tar accepts a stream that ends between two members or inside a header, but not an invalid header.
+func TestArchiveThatLosesItsIndexersEndsWithAnInvalidHeader(t *testing.T) {
+	t.Parallel()
+	f := startReadFixture(t)
+	for index := range 80 {
+		saveOperations(t, f.alice, client.Put(fmt.Sprint("large/", index), append(make([]byte, 2<<20), byte(index)), client.Base{}))
+	}
+	response := f.openResponse(t, http.MethodGet, "/v1/archive?timeout=8s", "")
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	for _, node := range f.ListNodes(cluster.Indexer) {
+		node.Kill()
+	}
+	body, err := io.ReadAll(response.Body)
+	require.Error(t, err, "the download fails too")
+	archive := tar.NewReader(bytes.NewReader(body))
+	for err = nil; err == nil; {
+		_, err = archive.Next()
+	}
+	require.ErrorIs(t, err, tar.ErrHeader)
+	require.Contains(t, string(body[len(body)-2048:]), `{"error":{"code":"unavailable"`)
 }
