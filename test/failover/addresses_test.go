@@ -97,7 +97,9 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	t.Parallel()
 	ctx, c := testcluster.NewContext(t), testcluster.StartWithoutArchive(t)
 	store := c.Dial()
+	openedBefore := failovertest.OpenAgent(t, store, "b")
 	failovertest.CreateFile(t, failovertest.OpenAgent(t, store, "a"), "before", "before")
+	failovertest.CreateFile(t, openedBefore, "b/before", "before")
 	disks := recreateCluster(c)
 	_, err := store.OpenAgent(ctx, "a")
 	require.ErrorIs(t, err, client.ErrHistoryMismatch)
@@ -113,6 +115,7 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 		return err
 	})
 	failovertest.CreateFile(t, agent, "after", "after")
+	failovertest.CreateFile(t, openedBefore, "b/after", "after")
 }
 
 func TestClientsFollowNodesToNewPorts(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -104,8 +103,6 @@ func (r *recorder) checkSave(m *model, save saveRecord, position uint64) error {
 		return nil
 	case code == "fenced" && (r.mayBeFenced(save) || r.mayBeSuspended(agent, r.findOpenTime(save), save.endTime)):
 		return nil
-	case code == "fenced" && r.isReplaced && save.driver == "go" && strings.HasSuffix(save.err.Error(), " is closed"):
-		return nil // another cluster at the address has ended the client's writers
 	case code == "sequence_gap":
 		if coded, _ := errors.AsType[*failure](save.err); save.before.durableSequence < coded.NextSequence && coded.NextSequence < sequence {
 			return nil
