@@ -23,7 +23,6 @@ import (
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/server/node"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -196,7 +195,7 @@ func (r *combinedRun) injectFaults(duration time.Duration) {
 			}
 			r.injectFault(injected)
 			running.Wait()
-			r.restartReplacedNodes()
+			r.waitUntilNodesRejoin()
 			r.auditHistory(g, 10)
 			if g.isOneIn(3) {
 				r.keepPosition(r.gateways[0], r.recorder.getPosition())
@@ -209,18 +208,8 @@ func (r *combinedRun) injectFaults(duration time.Duration) {
 	}
 }
 
-// restartReplacedNodes does the work of `cutlog serve` for a replaced node, which exits if it finds no leader to rejoin through.
-func (r *combinedRun) restartReplacedNodes() {
+func (r *combinedRun) waitUntilNodesRejoin() {
 	r.cluster.WaitForStatus(func(status *cluster.Status) error {
-		for _, name := range status.ReplacedNodes {
-			if replaced := r.cluster.GetNode(name); node.FindLockHolder(replaced.DataDirectory) == 0 {
-				log, err := os.ReadFile(replaced.LogFile)
-				if require.NoError(r.t, err); bytes.Contains(log[max(len(log)-500, 0):], []byte("cannot rejoin")) {
-					replaced.Kill()
-					replaced.Start()
-				}
-			}
-		}
 		if len(status.ReplacedNodes) > 0 || !status.HasLeader() {
 			return fmt.Errorf("%q have not rejoined; problems are %q", status.ReplacedNodes, status.Problems)
 		}

@@ -22,7 +22,7 @@ import (
 
 // rejoinCluster is for a removed node that serves nothing. If a repair removed it, it gets a new ID, and empties
 // its directory, whose data the drain has proved to be elsewhere. It returns ErrRestartRequired then, and otherwise ErrRemoved.
-// It waits for as long as the leader refuses, because that data may have become the last copy.
+// It waits for as long as the leader refuses, because that data may have become the last copy. Without a leader, it restarts.
 func (p *process) rejoinCluster(ctx context.Context) error {
 	deadline, lastRefusal := time.Now().Add(discoveryTimeout), ""
 	for delays := retry.NewNetworkBackoff(); ; {
@@ -43,6 +43,11 @@ func (p *process) rejoinCluster(ctx context.Context) error {
 			}
 		}
 		if p.Views.Get() == view && (!retry.Sleep(ctx, delays.NextBackOff()) || time.Now().After(deadline)) {
+			if ctx.Err() == nil && errors.Is(err, apierror.Unavailable) {
+				// A start also finds moved sequencers, and a restore that has ended the replacement.
+				p.Logger.Warn("the node was replaced, and has reached no leader; it keeps its data, and restarts", "cause", err)
+				return ErrRestartRequired
+			}
 			return fmt.Errorf("%s was replaced, and cannot rejoin: %w", p.Self.Name, cmp.Or(err, ctx.Err(), context.DeadlineExceeded))
 		}
 	}

@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 func TestRejoinDeletesOnlyADirectoryOfItsOwnName(t *testing.T) {
@@ -41,4 +43,20 @@ func TestRejoinDeletesOnlyADirectoryOfItsOwnName(t *testing.T) {
 			require.FileExists(t, filepath.Join(store, "records"))
 		}
 	}
+}
+
+func TestReplacedNodeRestartsWhileThereIsNoLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		view := &cluster.View{ClusterID: "ours", Version: 2, Nodes: []cluster.Node{
+			{ID: 1, Name: "sequencer-1", Role: cluster.Sequencer, Address: "127.0.0.1:0"},
+			{ID: 2, Name: "logserver-1", Role: cluster.LogServer, Removed: true},
+		}}
+		view.Replacements = []cluster.Replacement{{Node: 2}}
+		views := cluster.NewViewHolder(view)
+		p := &process{Environment: Environment{Views: views, Self: view.Nodes[1], Logger: slog.New(slog.DiscardHandler)}}
+		p.ClientDialer = transport.NewDialer(views, 0, nil)
+		defer p.ClientDialer.Close()
+
+		require.ErrorIs(t, p.rejoinCluster(t.Context()), ErrRestartRequired)
+	})
 }
