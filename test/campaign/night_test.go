@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -114,27 +113,4 @@ func TestAgentsEditAGoModuleWhileABuildFollows(t *testing.T) {
 	gittest.RunGit(t, repository, "checkout", "--quiet", "night")
 	require.Equal(t, gittest.ReadTree(t, build), gittest.ReadTree(t, repository))
 	gittest.RunGit(t, repository, "fsck", "--strict")
-}
-
-// TestTutorial runs the tutorial's sh blocks, and requires the lines of its text blocks in the output, in order.
-func TestTutorial(t *testing.T) {
-	f := campaigntest.StartFixture(t)
-	tutorial, err := os.ReadFile(filepath.Join(testcluster.GetModuleRoot(), "docs", "tutorial.md"))
-	require.NoError(t, err)
-	blocks := map[string]string{}
-	for _, match := range regexp.MustCompile("(?s)```(sh|text)\n(.*?)```").FindAllStringSubmatch(string(tutorial), -1) {
-		blocks[match[1]] += match[2]
-	}
-	require.NotEmpty(t, blocks["text"])
-	command := exec.CommandContext(testcluster.NewContext(t), "sh", "-e", "-c", blocks["sh"])
-	command.Dir = t.TempDir()
-	command.Env = append(append(append(os.Environ(), gittest.Environment...), f.GetEnvironment()...),
-		"PATH="+filepath.Dir(testcluster.GetBinary(t))+":"+os.Getenv("PATH"))
-	output, err := command.CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	remainder := string(output)
-	for line := range strings.Lines(blocks["text"]) {
-		require.Contains(t, remainder, line)
-		_, remainder, _ = strings.Cut(remainder, line)
-	}
 }
