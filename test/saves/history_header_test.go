@@ -13,6 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -84,4 +85,19 @@ func TestHistoryThatFollowsAnotherRefusesWritesWithoutItsHeader(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Deleting the directory of `cutlog dev` also deletes the record, and no other file shows that a history preceded.
+func TestKnownIssueRecreatedClusterWithoutARecordAcceptsAStaleSave(t *testing.T) {
+	t.Parallel()
+	c := testcluster.StartWithoutArchive(t)
+	c.Invoke(testcluster.Invocation{Arguments: []string{"put", "a/1", "--agent", "a"}, Stdin: "the base of the save"})
+	c.Stop()
+	require.NoError(t, os.Remove(filepath.Join(c.Directory, "history-started")))
+	bootstrapAgain(t, c, false)
+	c.Resume()
+	c.Invoke(testcluster.Invocation{Arguments: []string{"put", "a/1", "--agent", "a"}, Stdin: "unrelated"})
+	gateway{t, c.Servers[0]}.openAgent("b")
+	saved := writeRequests[0].send(t, c, "")
+	knownissue.ExpectFailure(t, c.Run("cat", "a/1") == "unrelated", "the save does not replace the unrelated version", saved)
 }
