@@ -100,9 +100,17 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	openedBefore := failovertest.OpenAgent(t, store, "b")
 	failovertest.CreateFile(t, failovertest.OpenAgent(t, store, "a"), "before", "before")
 	failovertest.CreateFile(t, openedBefore, "b/before", "before")
+	for _, server := range c.ListNodes(cluster.LogServer) {
+		server.Kill()
+	}
+	inFlight, err := openedBefore.Submit(client.Change{Files: []client.Operation{client.Put("b/during", nil, client.Base{})}})
+	require.NoError(t, err)
 	disks := recreateCluster(c)
-	_, err := store.OpenAgent(ctx, "a")
+	_, err = store.OpenAgent(ctx, "a")
 	require.ErrorIs(t, err, client.ErrHistoryMismatch)
+	_, err = inFlight.WaitForOutcome(ctx)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.NoError(t, ctx.Err(), "the refusal ends the wait")
 	c.Stop()
 	for _, node := range c.Nodes {
 		node.RestoreDisk(disks[node.Name])
@@ -116,6 +124,9 @@ func TestClientContinuesWhenItsHistoryReturns(t *testing.T) {
 	})
 	failovertest.CreateFile(t, agent, "after", "after")
 	failovertest.CreateFile(t, openedBefore, "b/after", "after")
+	receipt, err := store.WaitForOutcome(ctx, "b", inFlight.Sequence())
+	require.NoError(t, err)
+	require.Equal(t, client.StatusApplied, receipt.Status)
 }
 
 func TestClientsFollowNodesToNewPorts(t *testing.T) {
