@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,13 @@ import (
 
 func TestRestoredStatusListsAnUndecodableFileUntilItIsReplaced(t *testing.T) {
 	t.Parallel()
+	for verifierIndex := range 2 {
+		t.Run(fmt.Sprint("verifier ", verifierIndex), func(t *testing.T) { testRestoreOfOneVerdict(t, verifierIndex) })
+	}
+}
+
+func testRestoreOfOneVerdict(t *testing.T, verifierIndex int) {
+	t.Parallel()
 	c, garbage := testcluster.Start(t), content.Part{Encoding: change.EncodingZstd, Data: generateContent(2)[:20]}
 	version := c.SaveStored("broken", testcluster.NewStoredPut("file", 0, generateContent(1), garbage))
 	waitForProblem := func(c *testcluster.Cluster, indexerCount int) {
@@ -29,20 +37,19 @@ func TestRestoredStatusListsAnUndecodableFileUntilItIsReplaced(t *testing.T) {
 			return nil
 		})
 	}
-	_, err := readVersion(t, c, "file", version)
-	require.ErrorIs(t, err, client.ErrUndecodableContent)
+	// A new view makes every indexer fetch the sequencers' list within a second, which would hide a lost verdict.
+	c.WaitUntilHealthy()
+	time.Sleep(3 * time.Second)
 	// A read ends at the first verdict, and cancels the other indexer's verification. Either may write the checkpoint.
 	dialer, request := c.Connect(""), &protocol.VerifyContent{Path: "file", Version: version}
-	for _, indexer := range dialer.Views.Get().ListNodes(cluster.Indexer) {
-		testcluster.WaitUntil(t, func() error {
-			_, err := transport.CallNode(testcluster.NewContext(t), dialer, indexer, protocol.VerifyContentCall, request)
-			if !errors.Is(err, client.ErrUndecodableContent) {
-				return fmt.Errorf("indexer %d returned %w, expected undecodable_content", indexer, err)
-			}
-			return nil
-		})
-	}
-	waitForProblem(c, 2)
+	indexer := dialer.Views.Get().ListNodes(cluster.Indexer)[verifierIndex]
+	testcluster.WaitUntil(t, func() error {
+		_, err := transport.CallNode(testcluster.NewContext(t), dialer, indexer, protocol.VerifyContentCall, request)
+		if !errors.Is(err, client.ErrUndecodableContent) {
+			return fmt.Errorf("indexer %d returned %w, expected undecodable_content", indexer, err)
+		}
+		return nil
+	})
 	c.Run("tag", "changed") // a backup needs no new checkpoint if nothing has changed since one began
 	c.Run("backup")
 	c.Stop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -51,7 +52,12 @@ func (v *contentVerifier) followCatalog(ctx context.Context, adopted *checkpoint
 
 // runSlotJob extends the job of slotReader by the replacement of its slots' list.
 func (v *contentVerifier) runSlotJob(ctx context.Context, job archive.Job, result *protocol.ArchiveResult) error {
-	if err := v.slotReader.runSlotJob(ctx, job, result); err != nil {
+	// Only another member of the group may have a verdict. A silent sequencer delays this, so it overlaps the upload.
+	var reconciliation sync.WaitGroup
+	view := v.environment.Views.Get()
+	reconciliation.Go(func() { v.reconcileCopies(ctx, view, view.ListNodes(cluster.Sequencer)) })
+	err := v.slotReader.runSlotJob(ctx, job, result)
+	if reconciliation.Wait(); err != nil {
 		return err
 	}
 	if err := v.adoptArchivedVerdicts(ctx, job.Catalog, job.Slots); err != nil {
