@@ -76,8 +76,10 @@ func (s *simulation) repairWithoutArchive() {
 	if s.runUntil(s.now + 3*time.Second); s.failure != nil {
 		return
 	}
-	s.loseArchivedRows()
-	s.archive.corruptionRate = 1 // no rebuild succeeds yet
+	// Failing uploads delay the rebuild, but also start a pass, which finds a corrupt object without a drain.
+	if s.loseArchivedRows(); s.drawChance(0.6) {
+		s.archive.corruptionRate = 1
+	}
 	s.watchLastCopies(slices.Clone(s.observer.history[:s.checkpoints.marked.Head.Position]))
 	for range 2 + s.random.IntN(5) {
 		s.disturbCopies(agents[0])
