@@ -12,11 +12,13 @@ A job took content only from its own cache and the logs, and had no way to give 
 An indexer without the rows replays the resolvers' blocks into a temporary store. Content that the logs lack comes from the intact objects of the damaged checkpoint, or from the other members' caches.
 After `accept-data-loss archive`, what no source has becomes a tombstone, so the next checkpoint is intact. A source that fails to respond prevents the tombstone.
 
+After a `redact`, no earlier checkpoint could be continued, because a node might upload the secret again. That is now permitted once every node of the view has purged it.
+
 A wrong step: the loop over replicas read the shard from the first pending range, and panicked once none was pending. The new unit test found it.
 
 **Cost.** The temporary store takes a quarter of the store's memory, and beyond that disk space for the replayed rows. A batch that the logs cannot supply is recovered one put at a time.
 
-**Still open.** A resolver cannot upload history that it has evicted or never had, and no checkpoint before a purge can be continued. After such a loss the consent only resumes trimming.
+**Still open.** A resolver cannot upload history that it has evicted or never had, and no checkpoint from before the oldest retained position can be continued. After such a loss the consent only resumes trimming.
 
 **Tests.** `TestEveryReplicaIsAskedForATrimmedRecord`, `TestReplayedJobUploadsWhatPrecedesTheTables`, `TestRebuildReplaysTheRowsThatNoIndexerHas`, `TestAcceptedLossOfAnObjectLeavesAnIntactCheckpoint`,
-`TestCheckpointCombinesTheCachesOfAGroup`.
+`TestCheckpointCombinesTheCachesOfAGroup`, `TestRebuildAfterARedactionRestoresNoSecret`.

@@ -121,6 +121,32 @@ func TestAcceptedLossOfAnObjectLeavesAnIntactCheckpoint(t *testing.T) {
 	f.Run("gc", "--before", "3", "--force")
 }
 
+// A redaction leaves no earlier checkpoint with the secret, so this rebuild begins at position 0.
+func TestRebuildAfterARedactionRestoresNoSecret(t *testing.T) {
+	t.Parallel()
+	f, secret := startFixture(t), rand.Text()
+	require.Zero(t, f.Invoke(testcluster.Invocation{Arguments: []string{"put", "secret"}, Stdin: secret}).ExitCode)
+	require.Zero(t, f.Invoke(testcluster.Invocation{Arguments: []string{"put", "secret", "--force"}, Stdin: "clean"}).ExitCode)
+	f.position += 2
+	f.saveAndBackUp(2)
+	f.Run("redact", "secret", "--from", "1", "--to", "1", "--force")
+	for _, path := range selectTables(t, f.listObjects("packs")) {
+		if data, err := os.ReadFile(path); err == nil && !strings.Contains(string(data), "clean") {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	f.backUp("--verify")
+	f.WaitUntilHealthy()
+	for _, path := range f.listObjects("packs") {
+		data, _ := os.ReadFile(path) // the sweeper may have deleted it
+		require.NotContains(t, string(data), secret)
+	}
+	f.KillAll()
+	restored := testcluster.Restore(t, f.archiveURL, "--archive", "file://"+t.TempDir(), "--sequencers", "1")
+	require.Equal(t, "3", restored.Run("cat", "file", "--at", "3"))
+	require.Contains(t, restored.Invoke(testcluster.Invocation{Arguments: []string{"cat", "secret", "--at", "1"}}).Stderr, "redacted")
+}
+
 // loseOnlyCopy deletes the object with the content of the path "lost", which precedes two versions of "file".
 // The cluster is a restored one, so its log servers have no record.
 func loseOnlyCopy(t *testing.T) (f *fixture, path string, data []byte) {

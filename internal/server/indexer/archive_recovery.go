@@ -89,6 +89,9 @@ func (s slotJobSource) recoverPart(ctx context.Context, put change.Entry) (conte
 		return *stored, nil
 	}
 	parts, err := s.puller.FetchForArchive(ctx, []change.Entry{put}, s.job.AcceptedLosses)
+	if isAbsentFromLogs(err) && storedErr == nil && s.job.Retention.Redactions.Contains(put.Path, put.Version) {
+		return content.Part{Encoding: change.EncodingRedacted}, nil
+	}
 	if s.job.IsArchiveLossAccepted && put.Version <= s.environment.Archive.GetCheckpoint().Head.Position && isAbsentFromLogs(err) {
 		parts, err = []content.Part{{Encoding: change.EncodingLost}}, nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
@@ -38,9 +39,11 @@ func (r *rebuilder) listCandidates() []checkpoint.Checkpoint {
 	recent := slices.DeleteFunc(slices.Clone(r.recent), func(c checkpoint.Checkpoint) bool { return c.Number < marked.RestorePoints.Horizon })
 	candidates := slices.Concat(marked.ListProtected(), recent, []checkpoint.Checkpoint{{}})
 	slices.SortFunc(candidates, func(a, b checkpoint.Checkpoint) int { return cmp.Compare(b.Number, a.Number) })
-	// The nodes may still have purged content, which a rebuild from before the purge would upload again.
+	// A rebuild from before a purge needs the history since then, and would upload again any purged content that a node still has.
+	purged, oldest := marked.RestorePoints.PurgeGeneration, r.archiver.State.View.Retention.Oldest
+	hasUnpurgedNode := slices.ContainsFunc(r.archiver.listHoldingNodes(purged), func(node cluster.Node) bool { return !node.Removed })
 	return slices.DeleteFunc(slices.Compact(candidates), func(c checkpoint.Checkpoint) bool {
-		return c.CollectedGeneration < marked.RestorePoints.PurgeGeneration
+		return c.CollectedGeneration < purged && (hasUnpurgedNode || c.Head.Position+1 < oldest)
 	})
 }
 
