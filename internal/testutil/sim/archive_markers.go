@@ -58,7 +58,7 @@ func (s *simulation) emptyArchive() {
 		return nil
 	})
 	isInCycle := s.findLeader().machine.(*sequencerMachine).IsWritingCheckpoint()
-	s.archive.objects, s.archive.hasLostObject = map[string][]byte{}, true
+	s.archive.unmountedObjects, s.archive.objects, s.archive.hasLostObject = s.archive.objects, map[string][]byte{}, true
 	s.startBackup()
 	s.runUntil(s.now + 2*time.Second)
 	for _, key := range slices.Sorted(maps.Keys(s.archive.objects)) {
