@@ -9,5 +9,8 @@ func (v *View) ComputeIndexerGeneration() (generation uint32) {
 			generation++
 		}
 	}
+	if len(v.Nodes) > 0 { // a forgotten node may have been an indexer
+		generation += 2 * (uint32(v.Nodes[len(v.Nodes)-1].ID) - uint32(len(v.Nodes)))
+	}
 	return generation
 }

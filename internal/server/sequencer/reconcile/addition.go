@@ -31,7 +31,7 @@ func AddNodes(view, localView *cluster.View, nodes []cluster.Node, shardMembers 
 	if len(nodes) == 0 && len(shardMembers) == 0 {
 		return newRefusal("the request names no node to add")
 	}
-	if err := checkNodeCount(len(view.Nodes) + len(nodes)); err != nil {
+	if err := reserveNodeEntries(view, len(nodes)); err != nil {
 		return err
 	}
 	for _, node := range nodes {
@@ -57,9 +57,12 @@ func AddNodes(view, localView *cluster.View, nodes []cluster.Node, shardMembers 
 	return addShard(view, shardMembers)
 }
 
-func checkNodeCount(count int) error {
-	if count > maxNodeCount {
-		return apierror.New(apierror.LimitExceeded, "the cluster would have %d nodes, removed ones included; the limit is %d",
+// reserveNodeEntries makes room in view for addedCount nodes.
+func reserveNodeEntries(view *cluster.View, addedCount int) error {
+	view.ForgetRemovedNodes(len(view.Nodes) + addedCount - maxNodeCount)
+	if count := len(view.Nodes) + addedCount; count > maxNodeCount {
+		return apierror.New(apierror.LimitExceeded,
+			"the cluster would have %d nodes, including the removed ones that may still hold data or run; the limit is %d",
 			count, maxNodeCount)
 	}
 	return nil
@@ -82,7 +85,7 @@ func RejoinNodes(view *cluster.View, nodes []cluster.Node) error {
 		if !isReplaced {
 			continue
 		}
-		if err := cmp.Or(view.MarkStopped([]cluster.Node{requested}), checkNodeCount(len(view.Nodes)+1)); err != nil {
+		if err := cmp.Or(view.MarkStopped([]cluster.Node{requested}), reserveNodeEntries(view, 1)); err != nil {
 			return err
 		}
 		node, _ := view.FindNode(requested.ID)
