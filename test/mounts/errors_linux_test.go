@@ -32,19 +32,14 @@ func TestEditedFilesNeedNoClusterAfterASyncOrAMount(t *testing.T) {
 	}
 }
 
-// After `gc`, a new mount of the old position can list nothing.
+// The mount can list nothing after the sync, because the cluster refuses its token and not that of the command.
 func TestFailedListingsKeepLocalFiles(t *testing.T) {
-	t.Parallel()
-	requireFUSE(t)
-	f := newFixture(t, testcluster.Start(t, "--sequencers", "1", "--indexers", "1"))
-	f.SaveFiles("setup", tree{"a/b/edited": "1\n", "a/b/lazy": "1\n", "a/lazy": "1\n"})
-	mounted := f.startMount()
-	mounted.runScript("echo 2 >>a/b/edited")
-	mounted.stop()
-	f.Run("gc", "--before", f.SaveFiles("other", tree{"other": "1"}), "--force")
-	mounted.start()
+	mounted, _, revokeToken := startMountWithTokenFile(t, tree{"a/b/edited": "1\n", "a/b/lazy": "1\n", "a/lazy": "1\n"})
+	mounted.runScript("echo 2 >>a/b/edited; cat a/lazy a/b/lazy")
+	mounted.SaveFiles("other", tree{"a/b/lazy": "2\n"})
+	revokeToken()
 	require.Equal(t, "1\n2\n3\n4\n5\n",
-		mounted.runScript("cd a/b; exec 3>>edited; cutlog save >/dev/null; exec 4>>edited; echo 3 >&3; echo 4 >&4; echo 5 >&3; cat edited"))
+		mounted.runScript("cd a/b; exec 3>>edited; cutlog sync >/dev/null; exec 4>>edited; echo 3 >&3; echo 4 >&4; echo 5 >&3; cat edited"))
 	_, err := os.Stat(mounted.getPath("a/b/lazy"))
 	require.ErrorIs(t, err, syscall.EIO)
 }
@@ -216,24 +211,31 @@ func TestSaveOmitsANestedMount(t *testing.T) {
 	require.Contains(t, result.Stderr, "nested")
 }
 
-func TestMountReadsItsTokenFileAgain(t *testing.T) {
+// startMountWithTokenFile also makes the test parallel. Commands have a token of their own.
+func startMountWithTokenFile(t *testing.T, files tree) (_ *mountProcess, replaceToken, revokeToken func()) {
 	t.Parallel()
 	requireFUSE(t)
 	f := newFixture(t, testcluster.StartWithoutArchive(t, "--tls", "--sequencers", "1", "--indexers", "1"))
-	f.SaveFiles("setup", tree{"first/file": "1", "second/file": "2"})
-	tokenFile := filepath.Join(t.TempDir(), "token")
-	writeToken := func() string {
-		token := strings.TrimSpace(f.Run("token", "create", "--role", "reader"))
+	f.SaveFiles("setup", files)
+	tokenFile, token := filepath.Join(t.TempDir(), "token"), ""
+	replaceToken = func() {
+		token = strings.TrimSpace(f.Run("token", "create", "--role", "reader"))
 		require.NoError(t, os.WriteFile(tokenFile, []byte(token), 0o600))
-		return token
 	}
-	principal, err := auth.ParseToken(writeToken())
-	require.NoError(t, err)
-	mounted := f.startMount("--token-file", tokenFile)
+	replaceToken()
+	return f.startMount("--token-file", tokenFile), replaceToken, func() {
+		principal, err := auth.ParseToken(token)
+		require.NoError(t, err)
+		f.Run("token", "revoke", principal.TokenID)
+	}
+}
+
+func TestMountReadsItsTokenFileAgain(t *testing.T) {
+	mounted, replaceToken, revokeToken := startMountWithTokenFile(t, tree{"first/file": "1", "second/file": "2"})
 	require.Equal(t, "1", mounted.readFile("first/file"))
-	f.Run("token", "revoke", principal.TokenID)
-	_, err = os.ReadFile(mounted.getPath("second/file"))
+	revokeToken()
+	_, err := os.ReadFile(mounted.getPath("second/file"))
 	require.ErrorIs(t, err, syscall.EIO)
-	writeToken()
+	replaceToken()
 	require.Equal(t, "2", mounted.readFile("second/file"))
 }
