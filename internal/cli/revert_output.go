@@ -24,6 +24,7 @@ var revertReasonDescriptions = map[revert.Reason]string{
 	revert.ReasonUnmergeable: "it cannot be merged by lines",
 	revert.ReasonReapplied:   "a later change undid a part of its earlier revert",
 	revert.ReasonRepeated:    "it was reverted before, but has a reverted line again, at another offset; only an edit removes that",
+	revert.ReasonUnreadable:  "the reverted version or the one before it was redacted or does not decode; only an edit undoes it",
 	revert.ReasonCollision:   "a path would be both a file and a directory",
 	revert.ReasonUnsavable:   "the reverted file was redacted or does not decode, or no new change may hold it",
 	revert.ReasonContended:   "it changed during every attempt to save",

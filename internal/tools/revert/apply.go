@@ -41,12 +41,20 @@ func (p *Plan) Save(ctx context.Context, message string) error {
 			for _, file := range files {
 				file.SavedAt = receipt.Position
 			}
-			p.tree, attemptCount = p.store.NewSnapshot(receipt.Position), 0
+			// The skipped files have no assertion, so they are compared with the tree of the last change.
+			if p.tree, attemptCount = p.store.NewSnapshot(receipt.Position), 0; len(p.listPendingFiles()) == 0 {
+				if err := p.mergeNewVersions(ctx); err != nil {
+					return err
+				}
+			}
 			continue
 		case len(receipt.Conflicts) == 0:
 			return fmt.Errorf("the change at position %d has status %s", receipt.Position, receipt.Status)
 		case attemptCount >= maxAttemptCount:
 			p.markContended(receipt.Conflicts)
+		}
+		if p.tree, err = p.store.OpenSnapshot(ctx, ""); err != nil {
+			return err
 		}
 		if err := p.mergeNewVersions(ctx); err != nil {
 			return err
@@ -78,14 +86,17 @@ func (p *Plan) markContended(conflicts []client.Conflict) {
 	}
 }
 
-// mergeNewVersions moves the plan to the head. A file that has changed needs one merge, however many steps it had.
-func (p *Plan) mergeNewVersions(ctx context.Context) (err error) {
-	if p.tree, err = p.store.OpenSnapshot(ctx, ""); err != nil {
-		return err
+// mergeNewVersions moves the pending and the skipped files to p.tree. A changed file without skipped edits needs one merge,
+// however many steps it had.
+func (p *Plan) mergeNewVersions(ctx context.Context) error {
+	files := p.selectFiles(func(file *File) bool {
+		return file.IsPending() || file.RevertedAt != 0 && file.Conflict == "" && file.SavedAt == 0
+	})
+	if len(files) == 0 {
+		return nil
 	}
-	writes := p.listPendingFiles()
 	var paths []string
-	for _, file := range writes {
+	for _, file := range files {
 		paths = append(paths, file.Path)
 	}
 	entries, err := p.tree.StatFiles(ctx, paths)
@@ -93,11 +104,14 @@ func (p *Plan) mergeNewVersions(ctx context.Context) (err error) {
 		return err
 	}
 	var changed []*File
-	for index, file := range writes {
+	for index, file := range files {
 		if entries[index].Version != file.current.Version {
 			file.steps, file.current = []step{{file.current, file.result}}, version{Entry: entries[index]}
 			changed = append(changed, file)
 		}
+	}
+	if err := p.verifySkippedEdits(ctx, changed); err != nil {
+		return err
 	}
 	return p.mergeFiles(ctx, changed)
 }

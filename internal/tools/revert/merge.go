@@ -33,6 +33,8 @@ const (
 	ReasonReapplied Reason = "reapplied"
 	// ReasonRepeated means that a later change added lines that an earlier revert removed, at another offset.
 	ReasonRepeated Reason = "repeated"
+	// ReasonUnreadable is a later edit of a text file whose reverted or earlier version is redacted or does not decode.
+	ReasonUnreadable Reason = "unreadable"
 	// ReasonCollision means that a path would be both a file and a directory.
 	ReasonCollision Reason = "collision"
 	// ReasonUnsavable means that the result does not decode, or that no new change may hold it.
@@ -96,9 +98,12 @@ func (m merger) applySteps(ctx context.Context, current version, steps []step) (
 	}
 	var inputs []version // ours, and then the base and the target of a step
 	for loaded, err := range loadContents(ctx, m.store, versions) {
-		if apierror.IsUnreadable(err) {
+		switch isUnreadable := apierror.IsUnreadable(err); {
+		case isUnreadable && len(inputs) > 0 && inputs[0].isRegular() && !linediff.IsBinary(inputs[0].content):
+			return current, ReasonUnreadable, nil // the conflicting hunks are unknown, and the whole target would drop every later edit
+		case isUnreadable:
 			return m.resolveFile(current, steps[len(steps)-1].target), ReasonUnmergeable, nil
-		} else if err != nil {
+		case err != nil:
 			return version{}, "", err
 		}
 		inputs = append(inputs, loaded)

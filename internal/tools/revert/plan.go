@@ -49,6 +49,8 @@ type File struct {
 	needsWrite      bool
 	// records are the earlier reverts of the file, newest first.
 	records []record
+	// isEditPresent has the positions of the edits that records name as undone, and that the content has.
+	isEditPresent map[uint64]bool
 	// isPartlyReapplied gives ReasonReapplied.
 	isPartlyReapplied bool
 	// repeatedTexts are those that one of records removed, and that a later change added at another offset.
@@ -137,7 +139,10 @@ func (p *Plan) loadSteps(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return p.setSteps(ctx, reapplied)
+	if err := p.setSteps(ctx, reapplied); err != nil {
+		return err
+	}
+	return p.verifySkippedEdits(ctx, p.Files)
 }
 
 // setSteps derives the steps of files from their records.
@@ -146,7 +151,7 @@ func (p *Plan) setSteps(ctx context.Context, files []*File) error {
 	targetsByPosition := map[uint64][]*version{}
 	for _, file := range files {
 		var isUndone map[uint64]bool
-		isUndone, file.RevertedAt = p.selection.findUndoneEdits(file.Path, file.records)
+		isUndone, file.RevertedAt = p.selection.findUndoneEdits(file)
 		runs := groupRuns(p.selection.edits[file.Path], isUndone)
 		file.steps = make([]step, len(runs))
 		for index, undone := range runs {
@@ -185,7 +190,7 @@ func (p *Plan) mergeFiles(ctx context.Context, files []*File) error {
 	err := runInParallel(ctx, files, func(ctx context.Context, file *File) (err error) {
 		file.result, file.Conflict, err = p.merger.applySteps(ctx, file.current, file.steps)
 		file.needsWrite = !file.result.equals(&file.current)
-		if p.options.IsForced {
+		if p.options.IsForced && file.Conflict != ReasonUnreadable {
 			file.Conflict = ""
 		} else if file.isPartlyReapplied && file.needsWrite {
 			file.Conflict = cmp.Or(file.Conflict, ReasonReapplied)
@@ -221,7 +226,7 @@ func (p *Plan) ListForcedConflicts(ctx context.Context) ([]*File, error) {
 	for _, file := range p.Files {
 		copied := *file
 		forced.Files = append(forced.Files, &copied)
-		if file.Conflict != "" && file.Conflict != ReasonContended {
+		if file.Conflict != "" && file.Conflict != ReasonContended && file.Conflict != ReasonUnreadable {
 			copied.Conflict, resolved = "", append(resolved, &copied)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
-	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
 	"github.com/civet-labs/cutlog/internal/tools/pathedit"
 )
@@ -77,17 +76,16 @@ func (p *Plan) findReapplication(ctx context.Context, file *File, earlier record
 	var texts, repeatedTexts []removedText
 	var previousCounts lineCounts
 	for loaded, err := range loadContents(ctx, p.store, slices.Concat([]version{earlier.after, earlier.before, earlier.after}, versions)) {
-		if apierror.IsUnreadable(err) {
-			loaded.content = append([]byte{0}, loaded.SHA256[:]...) // compared as a binary file
-		} else if err != nil {
+		input, err := getComparableFile(loaded, err)
+		if err != nil {
 			return found, err
 		}
 		if len(inputs) < 2 {
-			inputs = append(inputs, loaded.getFile())
+			inputs = append(inputs, input)
 			continue
 		}
-		repetitions := filemerge.FindRepeatedEdits(inputs[0], inputs[1], loaded.getFile())
-		counts := countLines(loaded.content)
+		repetitions := filemerge.FindRepeatedEdits(inputs[0], inputs[1], input)
+		counts := countLines(input.Content)
 		if previous == nil {
 			texts = listRemovedTexts(inputs[1].Content, inputs[0].Content)
 		} else {
@@ -131,7 +129,7 @@ func (p *Plan) listLaterVersions(ctx context.Context, file *File, earlier record
 			mode = resolveMode(entry, mode)
 			entry.Mode = mode
 			counts := !p.selection.scope.containsChange(published.Agent, published.Position) &&
-				!slices.ContainsFunc(file.records, func(other record) bool { return other.position == published.Position }) &&
+				!file.hasRecordAt(published.Position) &&
 				findUndoingRecord(effective, published.Agent, published.Position) < 0
 			if versions, isCounted = append(versions, version{Entry: entry}), append(isCounted, counts); counts {
 				count = len(versions)

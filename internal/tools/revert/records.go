@@ -64,19 +64,22 @@ func (s *Selection) loadRecords(ctx context.Context, store *client.Client, saver
 	return records, nil
 }
 
-// findUndoneEdits returns the positions of the edits of one file that need no revert, and the newest
-// record that undid one of them. records are newest first.
-func (s *Selection) findUndoneEdits(path string, records []record) (isUndone map[uint64]bool, recordPosition uint64) {
-	if len(records) == 0 {
+func (f *File) hasRecordAt(position uint64) bool {
+	return slices.ContainsFunc(f.records, func(earlier record) bool { return earlier.position == position })
+}
+
+// findUndoneEdits returns the positions of the edits of file that need no revert, and the newest record that undid one of them.
+func (s *Selection) findUndoneEdits(file *File) (isUndone map[uint64]bool, recordPosition uint64) {
+	if len(file.records) == 0 {
 		return nil, 0
 	}
 	isUndone = map[uint64]bool{}
-	effective := listEffectiveRecords(records)
-	for _, candidate := range records {
+	effective := listEffectiveRecords(file.records)
+	for _, candidate := range file.records {
 		isUndone[candidate.position] = true // it is selected if an agent reverts its own changes
 	}
-	for _, selected := range s.edits[path] {
-		if index := findUndoingRecord(effective, s.scope.agent, selected.position); index >= 0 {
+	for _, selected := range s.edits[file.Path] {
+		if index := findUndoingRecord(effective, s.scope.agent, selected.position); index >= 0 && !file.isEditPresent[selected.position] {
 			isUndone[selected.position], recordPosition = true, max(recordPosition, effective[index].position)
 		}
 	}
