@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"runtime/debug"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
@@ -31,7 +35,8 @@ func newChangesCommand() *cobra.Command {
 			return err
 		}
 		defer local.Close()
-		if err := flags.resolvePendingSave(local); err != nil {
+		// A patch needs only the bases' contents, so it also works after a restore.
+		if err := flags.resolvePendingSave(local); err != nil && (!*printsPatches || !errors.Is(err, client.ErrHistoryMismatch)) {
 			return err
 		}
 		changes, err := local.ListChanges(command.Context())
@@ -39,10 +44,13 @@ func newChangesCommand() *cobra.Command {
 			err = sweepAndListPreserved(command, local)
 		}
 		var store *client.Client
+		var lostPaths []string
 		if err == nil && *printsPatches && len(changes.Files) > 0 {
 			if store, _, err = flags.openStore(); err == nil {
 				defer store.Close()
-				err = local.VerifyHistory(command.Context(), store)
+				if err = local.VerifyHistory(command.Context(), store); errors.Is(err, client.ErrHistoryMismatch) {
+					changes.Files, lostPaths, err = checkout.SplitByStoredBase(command.Context(), store, changes.Files)
+				}
 			}
 		}
 		if err := releaseCheckout(local, err); err != nil {
@@ -53,7 +61,8 @@ func newChangesCommand() *cobra.Command {
 			printPatch := func(edit checkout.LocalChange, text []byte) error {
 				return printLocalPatch(command, edit, text, *flags.asJSON)
 			}
-			return checkout.AdviseSync(checkout.VisitPatches(command.Context(), store, local.GetDirectory(), changes.Files, printPatch))
+			err := checkout.VisitPatches(command.Context(), store, local.GetDirectory(), changes.Files, printPatch)
+			return cmp.Or(checkout.AdviseSync(err), newLostBasesError(lostPaths))
 		}
 		for _, edit := range changes.Files {
 			if err := printLocalChange(command, edit, *flags.asJSON); err != nil {
@@ -63,6 +72,14 @@ func newChangesCommand() *cobra.Command {
 		return nil
 	}
 	return command
+}
+
+func newLostBasesError(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: the patch omits these files, whose bases this cluster lacks; compare them with its files by hand:\n  %s",
+		client.ErrHistoryMismatch, strings.Join(mapSlice(paths, quoteText), "\n  "))
 }
 
 func printLocalChange(command *cobra.Command, edit checkout.LocalChange, asJSON bool) error {

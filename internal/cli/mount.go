@@ -31,6 +31,7 @@ func newMountCommand() *cobra.Command {
 	flags, at := addStoreFlags(command), addAtFlag(command)
 	flags.verifiesOwnCheckout = true
 	isReadOnly := command.Flags().Bool("read-only", false, "refuse every write; sync still moves the mount")
+	adoptsHistory := addAdoptHistoryFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		debug.SetGCPercent(mountGCPercent)
 		cache := flags.openOptionalCache()
@@ -41,7 +42,7 @@ func newMountCommand() *cobra.Command {
 		}
 		defer stop()
 		return mount.Run(ctx, arguments[0], mount.Options{
-			IsReadOnly: *isReadOnly, Cache: cache, Connect: flags.connectMount,
+			IsReadOnly: *isReadOnly, AdoptsHistory: *adoptsHistory, Cache: cache, Connect: flags.connectMount,
 			ResolvePosition: func(ctx context.Context, store *client.Client) (uint64, bool, error) {
 				position, err := store.ResolvePosition(ctx, *at)
 				return position, *at != "", err

@@ -70,7 +70,9 @@ func newSaveCommand() *cobra.Command {
 		if err := releaseCheckout(local, checkout.AdviseSync(err)); err != nil {
 			return err
 		}
-		if result.Synced == nil {
+		if result.HasUnseenConflicts {
+			return reportUnseenConflicts(command, local.GetDirectory(), result, len(options.ResolvedPaths) > 0)
+		} else if result.Synced == nil {
 			return printSaveResult(command, result, *flags.asJSON)
 		}
 		warnAboutPreserved(command, result.Synced.Preserved)
@@ -93,6 +95,21 @@ func (f *storeFlags) saveCheckout(
 		return local.Save(ctx, store, options)
 	}
 	return local.SaveWithRebase(ctx, store, cache, options, time.Now().Add(f.timeout))
+}
+
+// reportUnseenConflicts prints result, and only then lets a later --resolved cover its conflicts.
+func reportUnseenConflicts(command *cobra.Command, directory string, result *checkout.SaveResult, hasResolvedPaths bool) error {
+	err := printSaveResult(command, result, false) // unresolved conflicts have no JSON form
+	if hasResolvedPaths {
+		err = fmt.Errorf("%w\n--resolved covers only conflicts that an earlier sync or save has listed; review these, and save again", err)
+	}
+	return &acknowledgedError{err, func() error {
+		local, err := checkout.Open(directory)
+		if err != nil {
+			return err
+		}
+		return releaseCheckout(local, local.MarkSeen(result.Unresolved))
+	}}
 }
 
 func reportRecoveredSave(command *cobra.Command, receipt *client.Receipt) {

@@ -28,6 +28,7 @@ func newSyncCommand() *cobra.Command {
 	var added, removed []string
 	command.Flags().StringArrayVar(&added, "add", nil, "also check out this `path`, a directory or a file; may be repeated")
 	command.Flags().StringArrayVar(&removed, "remove", nil, "drop the prefixes at or below `path`, and delete their files; may be repeated")
+	adoptsHistory := addAdoptHistoryFlag(command)
 	command.RunE = func(*cobra.Command, []string) error {
 		if err := resolvePathLists(&added, &removed); err != nil {
 			return err
@@ -39,6 +40,11 @@ func newSyncCommand() *cobra.Command {
 			return err
 		}
 		defer local.Close()
+		if *adoptsHistory {
+			if err := flags.adoptHistory(local); err != nil {
+				return err
+			}
+		}
 		// The head is read afterwards, so that it includes an interrupted save.
 		if err := flags.resolvePendingSave(local); err != nil {
 			return err
@@ -57,6 +63,19 @@ func newSyncCommand() *cobra.Command {
 		return flags.syncCheckout(local, store, cache, positions[0])
 	}
 	return command
+}
+
+func addAdoptHistoryFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("adopt-history", false, "continue on a restored cluster, if it has every version that this directory has")
+}
+
+func (f *storeFlags) adoptHistory(local *checkout.Checkout) error {
+	store, _, err := f.openStore()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return local.AdoptHistory(f.command.Context(), store)
 }
 
 // resolvePendingSave connects only if a save was interrupted.

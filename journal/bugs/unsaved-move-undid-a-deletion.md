@@ -1,4 +1,4 @@
-# An unsaved move undid another agent's deletion (open)
+# An unsaved move undid another agent's deletion
 
 **Found by** an independent tester (a model) of the write path.
 
@@ -15,4 +15,10 @@ An independent tester (a model) of checkouts broke it, and it was undone:
 
 **Rejected.** Labeling every such deletion without a scan: the label would outlive the sync, and refuse a deliberate return of the file. Equal names, which are a guess.
 
-**Tests.** The expected failure `TestKnownIssueSyncMissesAMoveOfADeletedFile`. `TestSyncAcceptsEqualMovesAndDeletions` and `TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted` have the cases that a fix must keep.
+**Fix.** The preflight takes the contents that both sides deleted, also by a deletion that an earlier sync deferred. It leaves out empty ones, those that the store renamed, and those that another tracked file has. Each new file with such a content gets the conflict `deleted_in_store`, without a label. That avoids the three faults of the first attempt.
+
+**Still open.** A file that was moved and edited is a new file. So is one that is moved again after the conflict.
+
+**Cost.** A sync that meets a deletion on both sides reads the records, walks the directory and hashes the new files. In a mount, a copy of an unfetched file with the same content gets a false conflict.
+
+**Tests.** `TestMoveOfAFileThatTheStoreDeletedIsAConflict`, `TestSyncAcceptsEqualMovesAndDeletions`, `TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted`.

@@ -30,12 +30,22 @@ func TestSyncAcceptsEqualMovesAndDeletions(t *testing.T) {
 	require.Equal(t, ".gitignore\nadded\ndeleted\nnew\nthird\n", f.Run("ls"))
 }
 
-func TestMoveOfAFileThatTheStoreDeletedIsANewFile(t *testing.T) {
+func TestMoveOfAFileThatTheStoreDeletedIsAConflict(t *testing.T) {
 	f := startFixture(t)
-	f.SaveFiles("setup", tree{"old": "debug\n"})
-	directory := f.CreateCheckout()
-	runShell(t, directory, "mv old new")
-	f.SaveFiles("other", tree{"old": absent})
-	f.RunIn(directory, 0, "sync")
-	require.Equal(t, "added    new\n", f.RunIn(directory, 0, "changes").Stdout)
+	f.SaveFiles("setup", tree{"auth/kept": "1"})
+	f.SaveFiles("setup", tree{"auth/debug": "debug\n"})
+	direct, returning := f.CreateCheckout(), f.CreateCheckout()
+	for _, directory := range []string{direct, returning} {
+		runShell(t, directory, "mkdir login; mv auth/debug login")
+	}
+	f.RunIn(returning, 0, "sync", "--at", "1")
+	f.SaveFiles("other", tree{"auth/debug": absent})
+	for _, directory := range []string{direct, returning} {
+		require.Contains(t, f.RunIn(directory, exitConflict, "sync").Stderr, "login/debug: changed here but deleted in the store")
+		f.RunIn(directory, exitConflict, "save")
+	}
+	f.RunIn(returning, 0, "restore", ".")
+	require.Empty(t, f.RunIn(returning, 0, "changes").Stdout)
+	f.RunIn(direct, 0, "save", "--resolved", "login")
+	require.Equal(t, "auth/kept\nlogin/debug\n", f.Run("ls"))
 }

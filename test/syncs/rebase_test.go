@@ -50,7 +50,7 @@ func TestRebaseStopsIfItsSyncInvalidatesTheChange(t *testing.T) {
 
 func TestRebaseSavesTheRestIfTheStoreHasMadeASelectedDeletion(t *testing.T) {
 	f := startFixture(t)
-	directory := f.createLosingCheckout(tree{"old": "1"}, tree{"old": absent, "gen": "1"}, tree{"old": absent, ".gitignore": "gen\n"})
+	directory := f.createLosingCheckout(tree{"old": "1"}, tree{"old": absent, "gen": "2"}, tree{"old": absent, ".gitignore": "gen\n"})
 	f.RunIn(directory, 1, "save", "--rebase", "src/main", "unknown")
 	f.RunIn(directory, 0, "save", "--rebase", "src/main", "old")
 	require.Contains(t, f.Run("cat", "src/main"), "own ")

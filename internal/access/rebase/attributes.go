@@ -70,8 +70,10 @@ func (r *run) selectDrivers(ctx context.Context) error {
 	}
 	defer release()
 	theirs := attributeTree{map[string][]byte{}, map[string]*gitattributes.Rules{}}
+	isUnreadable := map[string]bool{}
 	for _, entry := range current {
-		theirs.contents[entry.Path] = contents[versionKey{entry.Path, entry.Version}]
+		file, isDecoded := contents.getFile(entry)
+		theirs.contents[entry.Path], isUnreadable[entry.Path] = file.Content, !isDecoded
 	}
 	ours := attributeTree{maps.Clone(theirs.contents), map[string]*gitattributes.Rules{}}
 	for _, index := range editedIndexes {
@@ -83,6 +85,11 @@ func (r *run) selectDrivers(ctx context.Context) error {
 	for index := range r.steps {
 		if s := &r.steps[index]; s.needsMerge() {
 			s.driver = max(ours.getMergeDriver(s.theirs.Path), theirs.getMergeDriver(s.theirs.Path))
+			if slices.ContainsFunc(listDirectories(s.theirs.Path), func(directory string) bool {
+				return isUnreadable[directory+gitattributes.FileName]
+			}) {
+				s.conflictCause = causeUnreadableAttributes
+			}
 		}
 	}
 	return nil

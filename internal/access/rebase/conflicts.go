@@ -13,12 +13,15 @@ const maxListedPaths = 100
 
 // The causes of a merge conflict, which follow a path in its message.
 const (
-	causeDeleted     = "another change deleted it"
-	causeUnknownBase = "its base is not a stored version that was applied"
-	causeUnmergeable = "both changes edited it, and it is binary, has the attribute -merge, or is not a regular file"
-	causeOverlap     = "both changes edited the same or adjacent lines"
-	causeUndecodable = "one of its versions does not decode, or was lost or redacted"
-	causeTooLarge    = "both changes edited it, and the merge exceeds a gateway's memory limit"
+	causeDeleted              = "another change deleted it"
+	causeReplaced             = "another change deleted or renamed it, and its path has another file"
+	causeCollected            = "the changes since its base were collected, so its path may have another file"
+	causeUnreadableAttributes = "a .gitattributes file above it does not decode, or was lost or redacted"
+	causeUnknownBase          = "its base is not a stored version that was applied"
+	causeUnmergeable          = "both changes edited it, and it is binary, has the attribute -merge, or is not a regular file"
+	causeOverlap              = "both changes edited the same or adjacent lines"
+	causeUndecodable          = "one of its versions does not decode, or was lost or redacted"
+	causeTooLarge             = "both changes edited it, and the merge exceeds a gateway's memory limit"
 )
 
 var mismatchCauses = map[change.Kind]string{

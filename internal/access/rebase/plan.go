@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/civet-labs/cutlog/internal/access/fileidentity"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/gitattributes"
@@ -50,15 +51,12 @@ func (r *run) planSteps(ctx context.Context) error {
 	if r.position = position; position < r.receipt.Position {
 		return apierror.New(apierror.InvalidArgument, "at is position %d, but the change lost at position %d", position, r.receipt.Position)
 	}
-	positionsBySequence, err := r.resolveBaseSequences(ctx)
+	baseVersions, err := r.resolveBases(ctx)
 	if err != nil {
 		return err
 	}
 	for index, file := range r.files {
-		next := step{index: index, base: change.Entry{Version: file.BaseVersion}, theirs: current[index]}
-		if file.BaseSequence != 0 {
-			next.base.Version = positionsBySequence[file.BaseSequence]
-		}
+		next := step{index: index, base: change.Entry{Version: baseVersions[index]}, theirs: current[index]}
 		switch {
 		case file.BaseSequence != 0 && next.base.Version == 0, next.base.Version >= r.receipt.Position:
 			next.conflictCause = causeUnknownBase
@@ -85,21 +83,54 @@ func (r *run) planSteps(ctx context.Context) error {
 	return group.Wait()
 }
 
-// resolveBaseSequences returns the position of each base_sequence, or 0 if it was collected.
-func (r *run) resolveBaseSequences(ctx context.Context) (map[uint64]uint64, error) {
-	positions := map[uint64]uint64{0: 0}
-	for _, file := range r.files {
-		if _, isKnown := positions[file.BaseSequence]; isKnown {
-			continue
+// resolveBases returns the base version of each file. That of a base_sequence is 0 if it is unknown.
+func (r *run) resolveBases(ctx context.Context) ([]uint64, error) {
+	versions, positionsBySequence := make([]uint64, len(r.files)), map[uint64]uint64{0: 0}
+	var collectedIndexes []int
+	for index, file := range r.files {
+		if _, isKnown := positionsBySequence[file.BaseSequence]; !isKnown {
+			positionsBySequence[file.BaseSequence] = 0
+			if earlier, err := r.store.FindChange(ctx, r.receipt.Agent, file.BaseSequence); err != nil && !isMissing(err) {
+				return nil, err
+			} else if err == nil {
+				positionsBySequence[file.BaseSequence] = earlier.Position
+			}
 		}
-		positions[file.BaseSequence] = 0
-		if earlier, err := r.store.FindChange(ctx, r.receipt.Agent, file.BaseSequence); err != nil && !isMissing(err) {
-			return nil, err
-		} else if err == nil {
-			positions[file.BaseSequence] = earlier.Position
+		if versions[index] = cmp.Or(positionsBySequence[file.BaseSequence], file.BaseVersion); versions[index] == 0 && file.BaseSequence != 0 {
+			collectedIndexes = append(collectedIndexes, index)
 		}
 	}
-	return positions, nil
+	if len(collectedIndexes) == 0 {
+		return versions, nil
+	}
+	return versions, r.resolveCollectedBases(ctx, collectedIndexes, versions)
+}
+
+// resolveCollectedBases sets versions at those of indexes whose file in the oldest retained tree was written by its base_sequence.
+// An entry names no agent, but a segment has the records of only one, so the entry must be in the segment of the lost change.
+func (r *run) resolveCollectedBases(ctx context.Context, indexes []int, versions []uint64) error {
+	lost, err := r.store.FindChange(ctx, r.receipt.Agent, r.receipt.Sequence)
+	if isMissing(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	retention, err := r.store.GetRetention(ctx)
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, index := range indexes {
+		paths = append(paths, r.files[index].Path)
+	}
+	entries, err := r.store.StatFiles(ctx, retention.Oldest, paths)
+	for pathIndex, entry := range entries {
+		index, locator := indexes[pathIndex], entry.Locator
+		if locator.Shard == lost.Shard && locator.Segment == lost.Segment && locator.Sequence == r.files[index].BaseSequence {
+			versions[index] = entry.Version
+		}
+	}
+	return err
 }
 
 func isMissing(err error) bool {
@@ -130,8 +161,21 @@ func (r *run) planPut(ctx context.Context, s *step) error {
 		s.action = actionTakeOurs
 	case isEqual(ours, s.base):
 		s.action = actionTakeTheirs
+	case s.base.Version != 0 && ours.SHA256 != s.base.SHA256:
+		return r.checkIdentity(ctx, s)
 	}
 	return nil
+}
+
+// checkIdentity sets s.conflictCause unless the current version derives from the base.
+func (r *run) checkIdentity(ctx context.Context, s *step) error {
+	isReplaced, err := fileidentity.IsReplaced(ctx, r.store, s.base, s.theirs.Version)
+	if errors.Is(err, apierror.PositionExpired) {
+		s.conflictCause, err = causeCollected, nil
+	} else if isReplaced {
+		s.conflictCause = causeReplaced
+	}
+	return err
 }
 
 func isEqual(left, right change.Entry) bool {

@@ -7,14 +7,18 @@ import (
 	"iter"
 	"maps"
 
+	"github.com/civet-labs/cutlog/internal/access/fileidentity"
 	"github.com/civet-labs/cutlog/internal/access/reader"
 	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // store is the part of reader.Reader that a rebase uses. ReadEntries omits the versions that do not decode.
 type store interface {
+	fileidentity.History
+	GetRetention(ctx context.Context) (cluster.Retention, error)
 	FindChange(ctx context.Context, agent string, sequence uint64) (*change.Published, error)
 	StatFilesAt(ctx context.Context, at string, paths []string) (uint64, []change.Entry, error)
 	StatFiles(ctx context.Context, position uint64, paths []string) ([]change.Entry, error)

@@ -277,3 +277,41 @@ func TestRandomEditsAgreeWithAModel(t *testing.T) {
 		}
 	})
 }
+
+func TestRebaseDoesNotMergeIntoAnotherFile(t *testing.T) {
+	deleteFile := func(path string) save.File { return save.File{Kind: change.Delete, Path: path} }
+	for name, test := range map[string]struct {
+		changes    [][]save.File
+		isReplaced bool
+	}{
+		"renames":        {[][]save.File{{deleteFile("f"), newPut("old", baseText, 0)}, {deleteFile("next"), newPut("f", theirsText, 0)}}, true},
+		"rename over it": {[][]save.File{{deleteFile("next"), newPut("f", theirsText, 0)}}, true},
+		"exchange":       {[][]save.File{{newPut("next", baseText, 0), newPut("f", theirsText, 0)}}, true},
+		"restored":       {[][]save.File{{deleteFile("f")}, {newPut("f", baseText, 0)}, {newPut("f", theirsText, 0)}}, false},
+		"copied":         {[][]save.File{{newPut("copy", baseText, 0), newPut("f", theirsText, 0)}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := newMemoryStore()
+			store.saveChange(newPut("f", baseText, 0), newPut("next", theirsText, 0))
+			for _, files := range test.changes {
+				store.overwriteFiles(files...)
+			}
+			files, err := store.listRebasedFiles(NewStoredChange(store.saveChange(newPut("f", oursText, 1))), Options{})
+			if test.isReplaced {
+				requireMergeConflict(t, err, causeReplaced, "f")
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, mergedText, string(files[0].Content))
+			}
+		})
+	}
+}
+
+func TestRebaseNeedsReadableAttributes(t *testing.T) {
+	store := newMemoryStore()
+	store.saveChange(newPut("d/f", baseText, 0), newPut(".gitattributes", "f -merge", 0))
+	delete(store.contents, versionKey{".gitattributes", 1})
+	store.overwriteFiles(newPut("d/f", theirsText, 0))
+	_, err := store.listRebasedFiles(NewStoredChange(store.saveChange(newPut("d/f", oursText, 1))), Options{})
+	requireMergeConflict(t, err, causeUnreadableAttributes, "d/f")
+}

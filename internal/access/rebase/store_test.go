@@ -12,6 +12,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/access/save"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 )
 
 // memoryStore is a history with the conflict rule for bases. Every change is of one agent, so its sequence is its position.
@@ -76,6 +77,37 @@ func (s *memoryStore) overwriteFiles(files ...save.File) {
 
 func (s *memoryStore) FindChange(_ context.Context, _ string, sequence uint64) (*change.Published, error) {
 	return s.changes[sequence-1], nil
+}
+
+func (s *memoryStore) ListHistory(_ context.Context, filter reader.HistoryFilter) iter.Seq2[*change.Published, error] {
+	return func(yield func(*change.Published, error) bool) {
+		for _, published := range s.changes[filter.From-1 : filter.To] {
+			if !yield(published, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *memoryStore) ListChangeDifferences(_ context.Context, published *change.Published) iter.Seq2[change.Difference, error] {
+	return func(yield func(change.Difference, error) bool) {
+		for _, operation := range published.Operations {
+			difference := change.Difference{Path: operation.Path}
+			if entry, isPresent := s.trees[published.Position-1][operation.Path]; isPresent {
+				difference.Old = &entry
+			}
+			if entry, isPresent := s.trees[published.Position][operation.Path]; isPresent {
+				difference.New = &entry
+			}
+			if !yield(difference, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (s *memoryStore) GetRetention(context.Context) (cluster.Retention, error) {
+	return cluster.Retention{}, nil
 }
 
 func (s *memoryStore) StatFilesAt(ctx context.Context, _ string, paths []string) (uint64, []change.Entry, error) {

@@ -14,8 +14,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// listAssertedVersions returns the base version of each tracked file at or below the asserted paths. A path without any has version 0.
-// A file that was read in a mount has the version of that read.
+// listAssertedVersions returns the base version of each tracked file at or below the asserted paths. A path without any has version 0,
+// as has a file that the store has added below one. A file that was read in a mount has the version of that read.
 func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Client, options SaveOptions) (map[string]uint64, error) {
 	reads, err := c.loadAssertedReads(options)
 	if err != nil {
@@ -32,7 +32,14 @@ func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Clien
 	if err != nil {
 		return nil, err
 	}
+	addedPaths, err := c.listAddedPaths(ctx, store, options.AssertedPaths)
+	if err != nil {
+		return nil, err
+	}
 	versions := map[string]uint64{}
+	for _, path := range addedPaths {
+		versions[path] = 0
+	}
 	return versions, c.viewState(func(state *transaction) error {
 		for _, file := range storedFiles {
 			if !state.isClaimed(file.Path) {
@@ -58,6 +65,29 @@ func (c *Checkout) listAssertedVersions(ctx context.Context, store *client.Clien
 		maps.Copy(versions, reads)
 		return nil
 	})
+}
+
+// listAddedPaths returns the files below directories that the store has written since Head. No operation asserts a directory,
+// so a file that is added after this listing is missed.
+func (c *Checkout) listAddedPaths(ctx context.Context, store *client.Client, directories []string) (paths []string, _ error) {
+	if len(directories) == 0 {
+		return nil, nil
+	}
+	c.UnlockMount()
+	head, err := store.OpenSnapshot(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, directory := range directories {
+		for entry, err := range head.ListFiles(ctx, directory) {
+			if err != nil {
+				return nil, err
+			} else if entry.Version > c.GetPosition() {
+				paths = append(paths, entry.Path)
+			}
+		}
+	}
+	return paths, nil
 }
 
 // listFilesAtHead returns the stored files at or below paths in a lazy checkout, and none in any other.

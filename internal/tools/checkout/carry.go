@@ -71,9 +71,9 @@ func (r *syncRun) mergeCarriedEdit(ctx context.Context, cursor *localfs.Cursor, 
 	var isFree bool
 	err := r.viewState(func(state *transaction) error {
 		base, err := state.getRecord(target.Path)
-		conflict := state.getConflict(source.target.Path)
 		// A record that has the version of target is from an interrupted sync.
-		isFree = (base.isAbsent() && !r.hasPath(target.Path) || base.version == target.Version) && (conflict == "" || conflict == ConflictMarkers)
+		isFree = (base.isAbsent() && !r.hasPath(target.Path) || base.version == target.Version) &&
+			!state.getConflict(source.target.Path).needsResolvedFlag()
 		return err
 	})
 	if err != nil || !isFree {

@@ -110,6 +110,43 @@ func (c *Checkout) pruneConflicts() error {
 	})
 }
 
+// needsResolvedFlag reports whether no edit of the file ends the conflict.
+func (k ConflictKind) needsResolvedFlag() bool { return k != "" && k != ConflictMarkers }
+
+// printedBySave, as a value in unreportedBucket, says that a refused save has printed the conflict.
+const printedBySave = "save"
+
+// isUnseen reports whether no command has printed the conflict at path, so that no --resolved can mean it.
+func (t *transaction) isUnseen(path string) bool {
+	value := t.Bucket(unreportedBucket).Get([]byte(path))
+	return value != nil && string(value) != printedBySave
+}
+
+// listUnresolved returns those of conflicts that resolvedPaths do not cover, and whether any of them is unseen.
+func (c *Checkout) listUnresolved(conflicts []Conflict, resolvedPaths []string) (unresolved []Conflict, hasUnseen bool, err error) {
+	err = c.viewState(func(state *transaction) error {
+		for _, conflict := range conflicts {
+			if isUnseen := state.isUnseen(conflict.Path); isUnseen || !isSelected(conflict.Path, resolvedPaths) {
+				unresolved, hasUnseen = append(unresolved, conflict), hasUnseen || isUnseen
+			}
+		}
+		return nil
+	})
+	return unresolved, hasUnseen, err
+}
+
+// MarkSeen lets SaveOptions.ResolvedPaths resolve conflicts, which a refused save has printed. The next sync still reports them.
+func (c *Checkout) MarkSeen(conflicts []Conflict) error {
+	return c.updateState(func(state *transaction) (err error) {
+		for _, conflict := range conflicts {
+			if state.isUnseen(conflict.Path) {
+				err = errors.Join(err, state.Bucket(unreportedBucket).Put([]byte(conflict.Path), []byte(printedBySave)))
+			}
+		}
+		return err
+	})
+}
+
 // addUnreportedConflict records a conflict with a stored version. Every sync reports it until MarkReported is called.
 func (t *transaction) addUnreportedConflict(path string, kind ConflictKind, version uint64) (err error) {
 	if kind == ConflictMarkers {

@@ -13,7 +13,7 @@ const reasonDeferredDeletion = "its unsaved deletion applies after a sync to a p
 
 // deferDeletion keeps the unsaved deletion of path until a sync brings a file to newPath, which differs after a rename.
 func (t *transaction) deferDeletion(path, newPath string, deleted record) error {
-	if kind := t.getConflict(path); kind != "" && kind != ConflictMarkers && kind != ConflictRenamedInStore {
+	if kind := t.getConflict(path); kind.needsResolvedFlag() && kind != ConflictRenamedInStore {
 		deleted.sha256 = client.Hash{} // equal to no target, so that the conflict returns with the file
 	}
 	return t.Bucket(deletionsBucket).Put([]byte(newPath), codec.Append(nil, &deleted))
@@ -49,14 +49,14 @@ func (s *scanner) addDeferredDeletions(state *transaction) error {
 // isRenameConflict reports whether edit deletes a path that the store lacks already, so that a save or a restore only discards it.
 func isRenameConflict(edit LocalChange) bool { return edit.Conflict == ConflictRenamedInStore }
 
-// discardRenameConflicts ends each ConflictRenamedInStore in resolvedPaths, with its deletion.
+// discardRenameConflicts ends each printed ConflictRenamedInStore in resolvedPaths, with its deletion.
 func (c *Checkout) discardRenameConflicts(resolvedPaths []string) error {
 	if len(resolvedPaths) == 0 {
 		return nil
 	}
 	return c.updateState(func(state *transaction) (err error) {
 		for _, path := range state.listDeferredDeletions(resolvedPaths) {
-			if state.getConflict(path) == ConflictRenamedInStore {
+			if state.getConflict(path) == ConflictRenamedInStore && !state.isUnseen(path) {
 				err = errors.Join(err, state.Bucket(deletionsBucket).Delete([]byte(path)), state.setConflict(path, ""))
 			}
 		}

@@ -14,7 +14,7 @@
 //
 //   - refuses an edit that would not survive a merge to an earlier target and back;
 //   - finds exact renames, through the change that deleted each edited or deleted path;
-//   - records the conflicts of new files in removed directories;
+//   - records the conflicts of new files that are in removed directories, or have the content of a deleted file;
 //   - defers unsaved deletions or moves them to their new paths, before a write can hide them.
 //
 // Each batch of paths then takes these steps, and each step can be resumed after a kill:
@@ -108,7 +108,7 @@
 //   - "removed_directories" (path): The directory of a "directory_removed" conflict.
 //   - "stored_directories" (path and a slash): In a lazy checkout, "lazy" if the stored directory has a file that is
 //     not claimed, and otherwise "claimed".
-//   - "unreported" (path): Empty. No sync has printed the conflict.
+//   - "unreported" (path): No sync has printed the conflict. "save" if a refused save has, and otherwise empty.
 //   - "renames" (path): The former path of an edit that a sync has moved here, until that is printed or the edit is
 //     saved.
 //   - "markers" ("position N"): Empty. A sync has written a conflict marker with this label.

@@ -104,9 +104,9 @@ func processInBatches(ctx context.Context, updates []update, process func(contex
 	return nil
 }
 
-// abandonExpiredSave ends a pending save whose receipt has expired, so its edits stay edits. If it applied, a repetition
-// loses by their bases, except at a new file that the store has deleted since. Each file that may be one gets a conflict.
-func (c *Checkout) abandonExpiredSave(ctx context.Context, store *client.Client) error {
+// abandonSave ends a pending save whose outcome is unknown, so its edits stay edits. A repetition could undo a revert of it, so each
+// file gets a conflict, unless the store has the saved content or the save has lost. isFinal means that it cannot apply later.
+func (c *Checkout) abandonSave(ctx context.Context, store *client.Client, isFinal bool) error {
 	saving, err := c.loadBucket(savingBucket)
 	if err != nil {
 		return err
@@ -122,17 +122,20 @@ func (c *Checkout) abandonExpiredSave(ctx context.Context, store *client.Client)
 		return err
 	}
 	return c.updateState(func(state *transaction) (err error) {
-		var doubtfulPaths []string
-		hasLost := false
-		for _, entry := range entries {
+		hasLost := isFinal && slices.ContainsFunc(entries, func(entry client.Entry) bool {
 			base, recordErr := state.getRecord(entry.Path)
-			if err = errors.Join(err, recordErr); base.version == entry.Version {
-				doubtfulPaths, hasLost = append(doubtfulPaths, entry.Path), hasLost || base.version != 0
-			}
-		}
-		for _, path := range doubtfulPaths {
-			if !hasLost {
-				err = errors.Join(err, state.addUnreportedConflict(path, ConflictOutcomeExpired, 0))
+			err = errors.Join(err, recordErr)
+			return base.version == entry.Version && base.version != 0
+		})
+		for _, entry := range entries {
+			saved, decodeErr := decodeRecord([]byte(saving[entry.Path]))
+			switch err = errors.Join(err, decodeErr); {
+			case hasLost:
+			case !saved.isAbsent() && saved.fileState == getEntryState(&entry):
+				saved.version, state.LatestPosition = entry.Version, max(state.LatestPosition, entry.Version)
+				err = errors.Join(err, state.setSavedRecord(entry.Path, &saved))
+			default:
+				err = errors.Join(err, state.addUnreportedConflict(entry.Path, ConflictOutcomeExpired, 0))
 			}
 		}
 		state.PendingSave = nil

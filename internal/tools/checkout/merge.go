@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/fileidentity"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/filemerge"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
@@ -55,6 +56,7 @@ func (r *syncRun) mergeVersions(
 ) (merged filemerge.File, err error) {
 	base, ours := filemerge.File{Mode: u.base.mode}, filemerge.File{Mode: local.mode, Content: local.content}
 	theirs := filemerge.File{Mode: u.target.Mode, Content: targetContent}
+	isReplaced := false
 	switch {
 	case !u.base.isRegular():
 	case u.base.sha256 == local.sha256:
@@ -62,9 +64,11 @@ func (r *syncRun) mergeVersions(
 	case u.base.sha256 == u.target.SHA256:
 		base.Content = targetContent
 	default:
-		base.Content, err = readBase(ctx, r.store, basePath, u.base.version)
+		if base.Content, err = readBase(ctx, r.store, basePath, u.base.version); err == nil && basePath == u.target.Path {
+			isReplaced, err = isFileReplaced(ctx, r.store, client.Entry{Path: basePath, Version: u.base.version, SHA256: u.base.sha256}, u.target)
+		}
 	}
-	if apierror.IsUnreadable(err) || isRemovedFromStore(err) || err == nil && local.content == nil {
+	if isReplaced || apierror.IsUnreadable(err) || isRemovedFromStore(err) || err == nil && local.content == nil {
 		u.conflict = ConflictUnmergeable
 		return merged, nil
 	}
@@ -78,13 +82,30 @@ func (r *syncRun) mergeVersions(
 	merged, outcome := filemerge.Merge(base, ours, theirs, options)
 	switch {
 	case outcome == filemerge.Markers:
-		u.conflict = ConflictMarkers
+		err = r.viewState(func(state *transaction) error {
+			// Markers end with their removal, so they must not replace a conflict whose stored change the base has and the file lacks.
+			if u.conflict = ConflictMarkers; !u.base.isAbsent() && state.getConflict(basePath).needsResolvedFlag() {
+				u.conflict = ConflictUnmergeable
+			}
+			return nil
+		})
 	case outcome == filemerge.Unmergeable:
 		u.conflict = ConflictUnmergeable
 	case u.isBeforeLatest && !filemerge.IsReversible(base, ours, theirs, merged, options):
 		u.blockReason = reasonIrreversible
 	}
-	return merged, nil
+	return merged, err
+}
+
+// isFileReplaced is fileidentity.IsReplaced for two versions of one path, in either order.
+func isFileReplaced(ctx context.Context, store *client.Client, first, second client.Entry) (bool, error) {
+	if first.Version > second.Version {
+		first, second = second, first
+	}
+	key := fmt.Sprintln("identity", first.Version, second.Version, first.Path)
+	return deferredread.Read(ctx, key, func(ctx context.Context) (bool, error) {
+		return fileidentity.IsReplaced(ctx, store, first, second.Version)
+	})
 }
 
 func readBase(ctx context.Context, store *client.Client, path string, version uint64) ([]byte, error) {

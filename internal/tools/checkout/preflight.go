@@ -130,6 +130,9 @@ func (p *preflight) settleEdits(ctx context.Context) error {
 	if err := p.recordRemovedDirectories(ctx); err != nil {
 		return err
 	}
+	if err := p.recordMovedFiles(ctx, deletedBases, renames); err != nil {
+		return err
+	}
 	if err := p.recordDeletions(deletedBases, renames); err != nil {
 		return err
 	}

@@ -56,7 +56,10 @@ func (c *Checkout) SaveWithRebase(
 			return nil, err
 		}
 		renamed = synced.Renamed
-		result.Renamed, result.Unresolved, result.StopCauses = renamed, synced.Conflicts, listStopCauses(synced, lost, options.Paths)
+		result.Renamed, result.StopCauses = renamed, listStopCauses(synced, lost, options.Paths)
+		if result.Unresolved, _, err = c.listUnresolved(synced.Conflicts, options.ResolvedPaths); err != nil {
+			return nil, err
+		}
 		if len(result.Unresolved)+len(result.StopCauses) > 0 {
 			result.Synced = synced
 			return result, nil

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/access/fileidentity"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
@@ -100,13 +101,19 @@ func followRenames(
 		}
 		for index, origin := range origins {
 			var successor fileVersion
-			if entries[index].Version == 0 {
-				if successor, err = finder.findSuccessor(ctx, pending[origin]); errors.Is(err, client.ErrPositionExpired) {
-					unknownPaths = append(unknownPaths, origin)
-				} else if err != nil {
-					return nil, nil, err
-				}
-			} else if paths[index] != origin {
+			hasLeft := entries[index].Version == 0
+			if err = nil; !hasLeft && paths[index] != origin {
+				hasLeft, err = finder.isReplaced(ctx, pending[origin], entries[index].Version)
+			}
+			if hasLeft {
+				successor, err = finder.findSuccessor(ctx, pending[origin])
+			}
+			switch {
+			case errors.Is(err, client.ErrPositionExpired):
+				unknownPaths = append(unknownPaths, origin)
+			case err != nil:
+				return nil, nil, err
+			case !hasLeft && paths[index] != origin:
 				renames[origin] = entries[index]
 			}
 			if pending[origin] = successor; successor.version == 0 {
@@ -115,6 +122,18 @@ func followRenames(
 		}
 	}
 	return renames, unknownPaths, nil
+}
+
+// isReplaced reports whether another file has the path of file at laterVersion.
+func (f *renameFinder) isReplaced(ctx context.Context, file fileVersion, laterVersion uint64) (bool, error) {
+	if file.version == laterVersion {
+		return false, nil
+	}
+	entry, err := f.store.StatVersion(ctx, file.path, file.version)
+	if err != nil {
+		return false, err
+	}
+	return fileidentity.IsReplaced(ctx, f.store, entry, laterVersion)
 }
 
 // findSuccessor inspects the first change that deleted the path of file after its version.

@@ -80,7 +80,6 @@ func (r *syncRun) reportBlockedAncestors(ctx context.Context) error {
 }
 
 // updateAncestorRules stores the rule files that apply to a sparse checkout but are not part of it.
-// One that does not decode keeps its former rules, so that the sync can end.
 func (r *syncRun) updateAncestorRules(ctx context.Context) error {
 	paths, next := r.listAncestorFiles(pathrules.FileNames...), map[string]string{}
 	previous, err := r.loadBucket(ancestorRulesBucket)

@@ -11,6 +11,8 @@ import (
 // Options are the parameters of Run.
 type Options struct {
 	IsReadOnly bool
+	// AdoptsHistory lets an earlier mount of the directory continue on a restored cluster.
+	AdoptsHistory bool
 	// Connect gets the servers of an earlier mount of the directory, or none. It returns those that it has used. Run closes the client.
 	// It is called again, without servers, when the cluster refuses the token.
 	Connect func(servers []string) (*client.Client, []string, error)

@@ -180,6 +180,11 @@ func prepareCheckout(ctx context.Context, backingDirectory string, options Optio
 	if err != nil {
 		return nil, err
 	}
+	if local != nil && options.AdoptsHistory {
+		if err := local.AdoptHistory(ctx, store); err != nil {
+			return nil, err
+		}
+	}
 	if local == nil {
 		if local, err = checkout.Create(backingDirectory, checkout.Settings{Servers: servers, IsLazy: true}); err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -114,14 +115,18 @@ func NewStored(ctx context.Context, store *client.Client, position uint64) *Rule
 	}, nil)
 }
 
-// ReadStoredFiles has "" for each of paths that is no regular file at position, and leaves out a file that does not decode.
+// ReadStoredFiles has "" for each of paths that is no regular file at position, and fails if a file is redacted or does not decode.
 func ReadStoredFiles(ctx context.Context, store *client.Client, position uint64, paths []string) (map[string]string, error) {
 	entries, err := store.NewSnapshot(position).StatFiles(ctx, paths)
 	if err != nil {
 		return nil, err
 	}
 	contents := map[string]string{}
-	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), func(client.Entry, error) {}) {
+	var decodeErr error
+	addError := func(entry client.Entry, err error) {
+		decodeErr = errors.Join(decodeErr, fmt.Errorf("read the rules of %q at position %d: %w", entry.Path, position, err))
+	}
+	for file, err := range store.ReadDecodableEntries(ctx, slices.Values(entries), addError) {
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +134,7 @@ func ReadStoredFiles(ctx context.Context, store *client.Client, position uint64,
 			contents[file.Path] = string(file.Content)
 		}
 	}
-	return contents, nil
+	return contents, decodeErr
 }
 
 // IsIgnored reports whether a pattern matches path or a directory above it.

@@ -55,6 +55,9 @@ func IsOutcomeExpired(err error) bool {
 	return errors.Is(err, client.ErrSequenceExpired) || errors.Is(err, client.ErrPositionExpired)
 }
 
+// ErrUnfenced says that the change is not stored yet, and that the client may not open its agent to rule it out. The Record stays.
+var ErrUnfenced = errors.New("the interrupted writer cannot be fenced")
+
 // Resolve finishes the save of pending. It returns nil if that change can never appear.
 func Resolve(ctx context.Context, store *client.Client, journal Journal, pending *Record) (*client.Receipt, error) {
 	receipt, err := findReceipt(ctx, store, pending)
@@ -67,15 +70,29 @@ func Resolve(ctx context.Context, store *client.Client, journal Journal, pending
 	return receipt, journal.FinishSave(receipt.Outcome)
 }
 
-func findReceipt(ctx context.Context, store *client.Client, pending *Record) (*client.Receipt, error) {
+func isSequenceStored(ctx context.Context, store *client.Client, pending *Record) (bool, error) {
 	// Opening the agent fences the interrupted writer, which makes the log's length final.
-	agent, err := store.OpenAgent(ctx, pending.Agent)
-	if err != nil {
-		return nil, err
+	agent, openErr := store.OpenAgent(ctx, pending.Agent)
+	if openErr == nil {
+		defer agent.Close(ctx)
+		return agent.NextSequence() > pending.Sequence, nil
+	} else if !errors.Is(openErr, client.ErrPermissionDenied) && !errors.Is(openErr, client.ErrAgentSuspended) {
+		return false, openErr
 	}
-	defer agent.Close(ctx)
-	if agent.NextSequence() <= pending.Sequence {
-		return nil, nil
+	// A query needs no write access.
+	_, err := store.GetReceiptInEpoch(ctx, pending.Agent, pending.Epoch, pending.Sequence)
+	switch {
+	case errors.Is(err, client.ErrFenced):
+		return false, nil
+	case errors.Is(err, client.ErrNotFound):
+		return false, fmt.Errorf("%w: %w", ErrUnfenced, openErr)
+	}
+	return err == nil, err
+}
+
+func findReceipt(ctx context.Context, store *client.Client, pending *Record) (*client.Receipt, error) {
+	if isStored, err := isSequenceStored(ctx, store, pending); err != nil || !isStored {
+		return nil, err
 	}
 	receipt, err := store.WaitForOutcome(ctx, pending.Agent, pending.Sequence)
 	if err != nil {
