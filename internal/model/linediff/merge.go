@@ -18,6 +18,8 @@ type mergeSide struct {
 	edits []Edit
 	// lineOffset converts a base index to an index in lines, after the consumed edits.
 	lineOffset int
+	// joinedEnds maps the OldStart of an edit to a base index that its region must reach.
+	joinedEnds map[int]int
 }
 
 func newMergeSide(baseLines []string, content []byte) *mergeSide {
@@ -38,7 +40,7 @@ func (s *mergeSide) consumeEdit(end *int) bool {
 		return false
 	}
 	edit := s.edits[0]
-	*end, s.lineOffset, s.edits = max(*end, edit.OldEnd), edit.NewEnd-edit.OldEnd, s.edits[1:]
+	*end, s.lineOffset, s.edits = max(*end, edit.OldEnd, s.joinedEnds[edit.OldStart]), edit.NewEnd-edit.OldEnd, s.edits[1:]
 	return true
 }
 
@@ -89,6 +91,9 @@ func MarkDifferences(ours, theirs []byte, oursLabel, theirsLabel string) []byte 
 func mergeTexts(base, ours, theirs []byte, output mergeOutput) Result {
 	baseLines := SplitLines(base)
 	oursSide, theirsSide := newMergeSide(baseLines, ours), newMergeSide(baseLines, theirs)
+	if output.resolution != keepBoth { // a union would repeat the lines between the edits
+		joinAmbiguousEdits(baseLines, oursSide, theirsSide)
+	}
 	output.newline, output.Content = detectNewline(ours), make([]byte, 0, max(len(ours), len(theirs)))
 	end := 0
 	for len(oursSide.edits)+len(theirsSide.edits) > 0 {
