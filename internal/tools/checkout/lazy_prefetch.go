@@ -81,6 +81,9 @@ func (r *syncRun) prefetchMerge(ctx context.Context, cursor *localfs.Cursor, rul
 	}
 	if u.base.isRegular() {
 		_, err := readBase(ctx, r.store, u.target.Path, u.base.version)
+		if err == nil {
+			_, err = u.isFileReplaced(ctx, r.store)
+		}
 		if err != nil && !apierror.IsUnreadable(err) && !isRemovedFromStore(err) {
 			return err
 		}

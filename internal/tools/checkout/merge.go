@@ -65,7 +65,7 @@ func (r *syncRun) mergeVersions(
 		base.Content = targetContent
 	default:
 		if base.Content, err = readBase(ctx, r.store, basePath, u.base.version); err == nil && basePath == u.target.Path {
-			isReplaced, err = isFileReplaced(ctx, r.store, client.Entry{Path: basePath, Version: u.base.version, SHA256: u.base.sha256}, u.target)
+			isReplaced, err = u.isFileReplaced(ctx, r.store)
 		}
 	}
 	if isReplaced || apierror.IsUnreadable(err) || isRemovedFromStore(err) || err == nil && local.content == nil {
@@ -97,8 +97,9 @@ func (r *syncRun) mergeVersions(
 	return merged, err
 }
 
-// isFileReplaced is fileidentity.IsReplaced for two versions of one path, in either order.
-func isFileReplaced(ctx context.Context, store *client.Client, first, second client.Entry) (bool, error) {
+// isFileReplaced is fileidentity.IsReplaced for the base and the target, of which either may be the earlier one.
+func (u *update) isFileReplaced(ctx context.Context, store *client.Client) (bool, error) {
+	first, second := client.Entry{Path: u.target.Path, Version: u.base.version, SHA256: u.base.sha256}, u.target
 	if first.Version > second.Version {
 		first, second = second, first
 	}
