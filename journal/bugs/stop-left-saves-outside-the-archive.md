@@ -9,6 +9,8 @@
 **Fix.** Before `dev` or `serve` stops its nodes, it asks the leader for a checkpoint of the head and the tags. It warns if it cannot confirm one.
 A host does not know whether the whole cluster is stopping, so every host does this.
 
+When three hosts stopped at once, the first two to see the checkpoint took the leader away, and the third waited 5 s and warned. So `serve` now waits three polls longer.
+
 **Rejected.** Requesting a backup needs no new call, but only 100 backups are kept, so restarts would displace confirmed ones.
 A checkpoint in the leader's own shutdown comes too late, because the indexers stop at the same time.
 

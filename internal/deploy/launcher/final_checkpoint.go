@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/rpc/control"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
@@ -16,12 +17,14 @@ const (
 	finalCheckpointTimeout = 5 * time.Second
 	// finalLeaderTimeout is short because the last hosts of a stopping cluster have no leader.
 	finalLeaderTimeout = time.Second
+	// peerPollDelay lets the hosts that stop at the same time learn of the checkpoint, while the cluster still has a leader.
+	peerPollDelay = 3 * round.RenewInterval
 )
 
 // writeFinalCheckpoint precedes a stop of nodes, whose disks may be discarded next. It logs a failure.
-func writeFinalCheckpoint(views *cluster.ViewHolder, tlsConfig *tls.Config, logger *slog.Logger) {
+func writeFinalCheckpoint(views *cluster.ViewHolder, tlsConfig *tls.Config, logger *slog.Logger) (isWritten bool) {
 	if views.Get().ArchiveURL == "" {
-		return
+		return false
 	}
 	dialer := transport.NewDialer(views, 0, tlsConfig)
 	defer dialer.Close()
@@ -29,7 +32,9 @@ func writeFinalCheckpoint(views *cluster.ViewHolder, tlsConfig *tls.Config, logg
 	defer cancel()
 	leaderTimer := time.AfterFunc(finalLeaderTimeout, cancel)
 	defer leaderTimer.Stop()
-	if err := control.NewClient(dialer).FlushToArchive(ctx, func(string) { leaderTimer.Stop() }); err != nil {
+	err := control.NewClient(dialer).FlushToArchive(ctx, func(string) { leaderTimer.Stop() })
+	if err != nil {
 		logger.Warn("the archive may lack the last saves, so keep the data directories until `cutlog backup` has succeeded", "cause", err)
 	}
+	return err == nil
 }

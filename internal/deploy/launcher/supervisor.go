@@ -60,7 +60,9 @@ func Supervise(ctx context.Context, host string, options NodeOptions, file *clus
 		if successor == nil {
 			node.RestoreViews(options.DataDirectory, views) // the nodes may have a view that is newer than the last poll
 			recordView(views.Get())
-			writeFinalCheckpoint(views, tlsConfig, logger)
+			if writeFinalCheckpoint(views, tlsConfig, logger) {
+				time.Sleep(peerPollDelay)
+			}
 			return
 		}
 		views = cluster.NewNodeViewHolder(file.GetView())
