@@ -94,8 +94,11 @@ func (b *referringBucket) ReadAt(ctx context.Context, key string, buffer []byte,
 	if !errors.Is(err, fs.ErrNotExist) || !strings.HasPrefix(key, packDirectory) {
 		return err
 	}
-	if known := b.cached.Load(); known != nil && known.mayHaveKey(key) && known.source.ReadAt(ctx, key, buffer, offset) == nil {
-		return nil
+	if known := b.cached.Load(); known != nil && known.mayHaveKey(key) {
+		// After a timeout, the next request would fail too, and its error would name the wrong archive.
+		if sourceErr := known.source.ReadAt(ctx, key, buffer, offset); sourceErr == nil || ctx.Err() != nil && !IsLoss(sourceErr) {
+			return sourceErr
+		}
 	}
 	loaded, loadErr := b.loadReference(ctx)
 	switch {

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -72,4 +74,28 @@ func TestDirectoryWithoutAClaimTakesNoObject(t *testing.T) {
 	require.NoError(t, opened.Create(t.Context(), completionKey, []byte("data")))
 	_, err = os.Stat(filepath.Join(directory, completionKey))
 	require.NoError(t, err)
+}
+
+// silentBucket lets the context of each read end, as its timeout would.
+type silentBucket struct {
+	bucket.Bucket
+	cancel context.CancelFunc
+}
+
+var errSilentSource = errors.New("the source did not respond")
+
+func (b silentBucket) ReadAt(context.Context, string, []byte, int64) error {
+	b.cancel()
+	return errSilentSource
+}
+
+func TestReadThatTimesOutAtTheSourceNamesTheSource(t *testing.T) {
+	source := newTestArchive(t)
+	source.addCheckpoint(100)
+	target, _ := restoreByReference(t, source)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	target.Bucket.(*referringBucket).cached.Load().source = silentBucket{source.memory, cancel}
+	key := getObjectKey(source.catalog.Root.Entries[0].File.Pack, 0)
+	require.ErrorIs(t, target.Bucket.ReadAt(ctx, key, make([]byte, 1), 0), errSilentSource)
 }
