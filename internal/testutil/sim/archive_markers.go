@@ -21,13 +21,21 @@ func (s *simulation) writeMarkerOfCopy() {
 		marker.SetPredecessor(marker.Checkpoint)
 		marker.Number++
 		panicOnError(s.checkpoints.getStore().WriteMarker(context.Background(), marker))
+		delete(s.archive.objects, formatMarkerKey(marker.MarkerNumber-1)) // as the copy's sweeper does
 	}
 }
 
 // raceWithCopy ends a run with a copy of the cluster that writes its marker during an attempt. That marker must stay the newest.
 func (s *simulation) raceWithCopy() {
 	remainingCount, expected := s.random.IntN(60), s.checkpoints.marked.Checkpoint
+	awaitsMarkerStep := s.drawChance(0.5)
+	if awaitsMarkerStep {
+		remainingCount = s.random.IntN(12)
+	}
 	s.archive.onRequest = func(*process) {
+		if awaitsMarkerStep && s.checkpoints.prepared == s.checkpoints.marked {
+			return
+		}
 		if remainingCount--; remainingCount == -1 {
 			s.writeMarkerOfCopy()
 			expected, _ = s.checkpoints.getStore().FindNewestMarker(context.Background())

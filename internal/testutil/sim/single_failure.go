@@ -66,6 +66,7 @@ func (s *simulation) requireAvailability(condition string) {
 	s.reopenEveryAgent()
 	s.waitUntil("opens "+condition, failoverTimeout, s.checkSaves)
 	s.requireHeadReads(cluster.AllSlots, condition)
+	s.requireCheckpoint(condition)
 	if s.scenario.hasOperator && failed.machine == nil && s.drawChance(0.5) {
 		s.replaceNode(failed, func() bool { return false }, nil)
 		s.waitForRemoval(failed, condition)

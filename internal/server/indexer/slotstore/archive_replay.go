@@ -43,7 +43,7 @@ func (s *Store) RunReplayedJob(
 		return err
 	}
 	request := *job.ArchiveJob
-	request.IsArchiveDamaged, job.ArchiveJob = true, &request // no rewrite may outlast the temporary store
+	request.SkipsRewrites, job.ArchiveJob = true, &request // no rewrite may outlast the temporary store
 	s.cancelRewrite()
 	return temporary.RunArchiveJob(ctx, job, fetch, result)
 }

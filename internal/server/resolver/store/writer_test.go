@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,4 +18,16 @@ func TestHistoryLeavesTheSpaceThatAStartNeeds(t *testing.T) {
 	require.True(t, disk.IsFullError(opened.writer.writeBlocks(blocks)))
 	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 20, AvailBytes: 15 << 20})
 	require.NoError(t, opened.writer.writeBlocks(blocks))
+}
+
+func TestSnapshotDoesNotWaitForAFullDisk(t *testing.T) {
+	opened := openWithChunks(t)
+	opened.options.FS.(*vfs.MemFS).TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 20, AvailBytes: 1 << 20})
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- opened.Run(ctx) }()
+	opened.Append(encodeBlocks(1)[0])
+	require.True(t, disk.IsFullError(opened.flushUnlessFull(ctx, 1)))
+	cancel()
+	require.NoError(t, <-result)
 }

@@ -94,6 +94,7 @@ func (a *Archiver) tick() {
 		a.verifyArchive()
 	}
 	a.advanceAttempt()
+	a.detectStall()
 	switch {
 	case a.marked.Number == 0:
 	case a.State.Damage.IsCopyPending:

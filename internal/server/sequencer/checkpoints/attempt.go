@@ -23,6 +23,11 @@ type checkpointAttempt struct {
 	// base is the checkpoint that the jobs continue. In a rebuild it precedes the last one.
 	base      checkpoint.Checkpoint
 	isRebuild bool
+	// isPartial means that planned may precede the last cut. archived is then rewound before its upload.
+	isPartial bool
+	stall     stallDetector
+	// retentionGeneration is that of the view at the start.
+	retentionGeneration uint64
 	// archived lacks the logs.
 	archived state.Archived
 
@@ -50,7 +55,7 @@ func (a *Archiver) startAttempt() {
 	view := a.State.View
 	started := &checkpointAttempt{
 		planned: a.State.Begun.Checkpoint, startedAt: a.Now, heads: map[cluster.NodeID]change.Head{}, isCollected: true,
-		packUploaders: map[checkpoint.Pack]cluster.NodeID{},
+		packUploaders: map[checkpoint.Pack]cluster.NodeID{}, retentionGeneration: view.Retention.Generation,
 		archived: state.Archived{
 			Counters: a.State.Counters, Tags: a.State.ListTags(), RevokedTokens: view.RevokedTokens, Retention: view.Retention,
 			Ages: a.State.Ages, EvictionCounters: a.State.EvictionCounters, Suspensions: a.State.Suspensions,
@@ -86,13 +91,16 @@ func (a *Archiver) finishAttempt() {
 		planned.CollectedGeneration = planned.RetentionGeneration
 	}
 	planned.SetPredecessor(a.marked.Checkpoint)
-	evictions := evictionUpload{Environment: a.Environment, attempt: planned.Number, last: archived.EvictionCount}
+	evictions := evictionUpload{Environment: a.Environment, attempt: planned.Number}
 	upload := func(ctx context.Context, store archive.Store) error {
 		err := store.CheckAccess(ctx, view)
 		if err == nil {
 			previous, err = store.ReadCatalog(ctx, current.base, previous)
 		}
-		if err == nil {
+		if err == nil && current.isPartial {
+			err = rewindState(ctx, store, previous, planned, &archived)
+		}
+		if evictions.last = archived.EvictionCount; err == nil {
 			jobEdit, err = evictions.uploadFiles(ctx, store, previous, jobEdit)
 		}
 		if err == nil {

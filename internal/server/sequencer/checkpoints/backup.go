@@ -53,5 +53,5 @@ func (a *Archiver) findBackup(goal uint64) (_ checkpoint.RestorePoint, found boo
 
 func (a *Archiver) isBackupDue(current *checkpointAttempt) bool {
 	isIntact := current.isRebuild || !a.State.Damage.AffectsLastCheckpoint()
-	return isIntact && a.backupGoal != 0 && current.planned.Number >= a.backupGoal
+	return isIntact && !current.isPartial && a.backupGoal != 0 && current.planned.Number >= a.backupGoal
 }

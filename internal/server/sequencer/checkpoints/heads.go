@@ -75,7 +75,8 @@ func (a *Archiver) listOtherResolvers(source cluster.NodeID) []cluster.NodeID {
 // It does not wait for one that has yet to reach the last unconfirmed head.
 func (a *Archiver) isConfirmationExpected(source cluster.NodeID) bool {
 	return a.Now < a.attempt.confirmationDeadline && slices.ContainsFunc(a.listOtherResolvers(source), func(id cluster.NodeID) bool {
-		return !a.Peers.IsDown(id) && a.hasReachedUnconfirmedHead(id)
+		isStalled := a.attempt.isPartial && a.Peers.GetPeer(id).Health.Position < a.attempt.planned.Head.Position
+		return !a.Peers.IsDown(id) && !isStalled && a.hasReachedUnconfirmedHead(id)
 	})
 }
 

@@ -63,7 +63,8 @@ func (j *job) recordProgress(uploadedBytes uint64, now time.Duration) {
 func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluster.AcceptedLosses) {
 	a.Sender.Send(protocol.AddressOf(node), &protocol.ArchiveJob{
 		JobID: id, Previous: a.attempt.base, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention, AcceptedLosses: losses,
-		IsRebuild: a.attempt.isRebuild, IsArchiveDamaged: a.State.Damage.AffectsLastCheckpoint(), HoldsTrimming: a.State.Damage.HoldsTrimming(),
+		IsRebuild: a.attempt.isRebuild, SkipsRewrites: a.attempt.isPartial || a.State.Damage.AffectsLastCheckpoint(),
+		HoldsTrimming:         a.State.Damage.HoldsTrimming(),
 		IsArchiveLossAccepted: a.attempt.isRebuild && a.State.Damage.IsPermanent, RunningMembers: a.listOtherRunningMembers(id, node),
 	})
 }
@@ -126,7 +127,14 @@ func (a *Archiver) listCandidates(due *job) []cluster.NodeID {
 // Any other node gets a job only after each of those has had it.
 func (a *Archiver) chooseUploader(due *job, candidates []cluster.NodeID) cluster.NodeID {
 	isCurrent := func(id cluster.NodeID) bool {
-		position := a.Peers.GetPeer(id).Health.Position
+		peer := a.Peers.GetPeer(id)
+		position := peer.Health.Position
+		if a.attempt.isPartial { // no node may be ready
+			if due.Kind == protocol.SlotJob {
+				position = peer.Health.SlotPosition
+			}
+			return peer.IsUp(a.Now) && position >= a.attempt.planned.Head.Position
+		}
 		return a.Peers.IsResponsive(id) && (position >= a.attempt.planned.Head.Position || !a.Peers.IsLagging(position))
 	}
 	preferred := slices.DeleteFunc(slices.Clone(candidates), func(id cluster.NodeID) bool {
@@ -154,7 +162,7 @@ func (c *Controller) HandleArchiveResult(from cluster.NodeID, result *protocol.A
 	}
 	current := a.attempt
 	switch index := slices.IndexFunc(current.jobs, func(pending *job) bool { return pending.JobID == result.JobID }); {
-	case result.Failure != "" && current.planned.RetentionGeneration != a.State.View.Retention.Generation && !current.isFinishing:
+	case result.Failure != "" && current.retentionGeneration != a.State.View.Retention.Generation && !current.isFinishing:
 		a.endCycle(nil) // the attempt's position may have expired, so a repetition could fail for ever
 	case result.Kind == protocol.HeadJob:
 		a.handleHead(from, result)

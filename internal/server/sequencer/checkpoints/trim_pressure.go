@@ -24,7 +24,7 @@ func (p *diskPressure) advanceNextAttempt(a *Archiver) {
 		p.attempt, p.peakFreeBytes = a.State.LastAttempt, map[cluster.NodeID]uint64{}
 	}
 	for _, node := range a.State.View.Nodes {
-		if peer := a.Peers.GetPeer(node.ID); peer.IsHealthy(a.Now) {
+		if peer := a.Peers.GetPeer(node.ID); peer.IsUp(a.Now) {
 			p.peakFreeBytes[node.ID] = max(p.peakFreeBytes[node.ID], peer.Health.DiskFreeBytes)
 			if peer.Health.DiskFreeBytes < p.peakFreeBytes[node.ID]/4*3 {
 				a.nextAttempt = min(a.nextAttempt, a.Now)

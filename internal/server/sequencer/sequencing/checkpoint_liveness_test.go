@@ -102,3 +102,30 @@ func TestStatusNamesTheDiskThatStopsAllSaves(t *testing.T) {
 	h.advanceTime(2 * time.Second)
 	require.Contains(t, h.listProblems(), "all saves are refused until a checkpoint commits, because these disks are nearly full: indexer-1")
 }
+
+func TestPartialCheckpointIsNoBackupAndCompletesNoCollection(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.requireCheckpoint(2)
+	health := &h.heartbeats[indexerID].Health
+	health.Position, health.SlotPosition = 6, 6
+	h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
+		result.IsDone = result.Head.Position <= health.Position
+	}
+	h.requestCut(1, 5)
+	h.requestCut(1, 9)
+	generation, goal := h.startCollection(2).Generation, h.pollBackup(0).Goal
+	h.advanceTime(checkpoints.MaxArchiveLag + time.Second)
+	marker := h.readMarker()
+	require.EqualValues(t, 5, marker.Head.Position)
+	require.Less(t, max(marker.CollectedGeneration, marker.RetentionGeneration), generation)
+	require.NotEmpty(t, h.pollBackup(goal).WaitsFor)
+	require.Contains(t, h.listProblems(), "a checkpoint is overdue")
+
+	health.Position, health.SlotPosition = 9, 9
+	h.advanceTime(checkpoints.MaxArchiveLag)
+	h.pollBackup(goal)
+	h.advanceTime(time.Second)
+	progress := h.pollBackup(goal)
+	require.Empty(t, progress.WaitsFor)
+	require.EqualValues(t, 9, progress.Position)
+}

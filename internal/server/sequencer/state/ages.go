@@ -57,3 +57,8 @@ func (a *AgeClock) advance(elapsedMilliseconds, head, oldest uint64) AgeClock {
 	}
 	return next
 }
+
+// truncate returns the clock without the samples after head.
+func (a *AgeClock) truncate(head uint64) AgeClock {
+	return AgeClock{a.Milliseconds, slices.DeleteFunc(slices.Clone(a.Samples), func(sample AgeSample) bool { return sample.Position > head })}
+}

@@ -60,6 +60,8 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		result.Refusal = s.applyRequest(store, applied)
 	case CommandBeginAttempt:
 		s.beginAttempt(store)
+	case CommandBeginPartialAttempt:
+		s.beginPartialAttempt(store, applied.Coverage)
 	case CommandPrepareCheckpoint:
 		s.prepareCheckpoint(store, *applied.Checkpoint, applied.RestorePoints)
 	case CommandCommitCheckpoint:

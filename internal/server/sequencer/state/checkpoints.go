@@ -122,23 +122,27 @@ func (s *State) recordChange(store raftstore.Transaction) {
 	}
 }
 
-// beginAttempt draws the next attempt's number, and fixes its position and trim positions.
-// No earlier attempt can commit afterwards, so it does nothing while one is prepared.
 func (s *State) beginAttempt(store raftstore.Transaction) {
+	s.beginAttemptAt(store, &CutCoverage{s.LastCut, s.LastPosition, s.LastSegment, s.listLiveTails()}, true)
+}
+
+// beginAttemptAt draws the next attempt's number, and fixes its position and trim positions.
+// No earlier attempt can commit afterwards, so it does nothing while one is prepared.
+func (s *State) beginAttemptAt(store raftstore.Transaction, coverage *CutCoverage, hasEveryChange bool) {
 	if s.IsPrepared() {
 		return
 	}
 	clearCoverage(store, &s.Begun)
 	s.LastAttempt++
-	s.IsUnchanged, s.Begun.LastSegment = true, s.LastSegment
-	s.Begun.Number, s.Begun.Head.Position, s.Begun.Cut = s.LastAttempt, s.LastPosition, s.LastCut
+	s.IsUnchanged, s.Begun.LastSegment = hasEveryChange, coverage.lastSegment
+	s.Begun.Number, s.Begun.Head.Position, s.Begun.Cut = s.LastAttempt, coverage.Position, coverage.Cut
 	s.Begun.TrimPositions = map[cluster.ShardID]TrimPositionList{}
-	for _, live := range s.LiveSegments {
-		positions := s.Begun.TrimPositions[live.Shard]
+	for _, tail := range coverage.trimPositions {
+		positions := s.Begun.TrimPositions[tail.shard]
 		if positions == nil {
-			positions = make(TrimPositionList, 0, s.OpenCounts[live.Shard])
+			positions = make(TrimPositionList, 0, s.OpenCounts[tail.shard])
 		}
-		s.Begun.TrimPositions[live.Shard] = append(positions, protocol.SegmentTail{Segment: live.ID, Tail: live.Cut, Hash: live.CutHash})
+		s.Begun.TrimPositions[tail.shard] = append(positions, tail.SegmentTail)
 	}
 	for shard, positions := range s.Begun.TrimPositions {
 		slices.SortFunc(positions, func(a, b protocol.SegmentTail) int { return cmp.Compare(a.Segment, b.Segment) })

@@ -83,6 +83,7 @@ type Command struct {
 	DropsUncut    bool
 	ShortSegments []protocol.SegmentTail
 
+	Coverage      *CutCoverage
 	Checkpoint    *checkpoint.Checkpoint
 	RestorePoints checkpoint.RestorePoints
 	Damage        checkpoint.Damage
@@ -176,6 +177,11 @@ func (m *Command) codeFields(c *codec.Coder) {
 		if m.Checkpoint.Code(c); m.Kind == CommandPrepareCheckpoint {
 			m.RestorePoints.Code(c)
 		}
+	case CommandBeginPartialAttempt:
+		if c.IsDecoding() {
+			m.Coverage = new(CutCoverage)
+		}
+		m.Coverage.Code(c)
 	case CommandRecordDamage:
 		m.Damage.Code(c)
 	case CommandAcceptDamage:

@@ -79,6 +79,8 @@
 //   - 39, add a suspension rule: request ID, pattern, whether it suspends. A suspension also ends the epochs of the
 //     resident logs that match.
 //   - 43, accept the archive's damage, if it still has that description: request ID, description.
+//   - 47, begin an attempt at an earlier cut, if that follows the committed checkpoint's: cut, its last position, the
+//     last covered segment ID, list of (shard, segment, tail, running hash) for those that were live then.
 //
 // Kinds 2, 4, 5 and 6 have 64 added if running hashes follow their fields: one for each tail, or one for the end.
 //

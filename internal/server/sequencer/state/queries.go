@@ -91,9 +91,13 @@ func ReadCutEnd(store raftstore.Reader, number uint64) (uint64, error) {
 	if found, err := readRow(store, makeKey(prefixCut, number), &cut); err != nil || !found {
 		return 0, err
 	}
+	return getCutEnd(&cut), nil
+}
+
+func getCutEnd(cut *protocol.Cut) uint64 {
 	position := cut.FirstPosition - 1
 	for _, entry := range cut.Entries {
 		position += entry.Count
 	}
-	return position, nil
+	return position
 }

@@ -113,6 +113,6 @@ func (s *State) PlanRedaction(redaction cluster.Redaction, collectedFrom uint64)
 // truncateRetention follows a restore, which may give the positions after its head to other changes.
 func (s *State) truncateRetention(store raftstore.Transaction) {
 	s.View.Retention = s.View.Retention.Truncate(s.LastPosition)
-	s.Ages.Samples = slices.DeleteFunc(slices.Clone(s.Ages.Samples), func(sample AgeSample) bool { return sample.Position > s.LastPosition })
+	s.Ages = s.Ages.truncate(s.LastPosition)
 	s.writeRow(store, []byte{prefixAges}, &s.Ages)
 }
