@@ -22,6 +22,8 @@ Back pressure cannot prevent this, because saves and cuts continue by design whi
 - A trigger on `DiskNearlyFull` would miss a node whose failed flush deletes its partial table, and so stays above the reserve. A stalled position needs no model of the disk.
 - With partial checkpoints the simulator passed, and the real cluster still stopped. The resolver's eviction first writes a snapshot, which waited for the history to be flushed, which waited for the eviction.
   A snapshot now fails when the disk is full, and both steps count the history that waits in memory. The simulator's stores are models, so it cannot show this.
+- Recovery then advanced, but by only 3,000 positions in one round. The embedded resolver took the space that each eviction freed, and eight concurrent flushes of the slots failed together in the rest.
+  The resolver now writes nothing while the slots lack space, and they then flush one table at a time.
 
 **What remains.** No partial checkpoint helps if one cut alone exceeds an indexer's disk and memory, or if `gc` has expired the position that the uploaders have reached.
 

@@ -17,8 +17,8 @@ var diskBudgetSeedCount = flag.Uint64("disk-budget-seeds", 12, "the number of se
 var livenessMutations = []mutation{
 	{"archive: a head needs two resolvers", sequencerDirectory + "checkpoints/heads.go",
 		"!a.isConfirmationExpected(source)", "len(a.listOtherResolvers(source)) == 0"},
-	{"archive: a marker needs a deletion", "server/archive/marker.go", "	number, err := s.findNewestMarkerNumber(ctx, marker.MarkerNumber)\n",
-		"if err := s.Bucket.Delete(ctx, key+\".x\"); err != nil { return err }; number, err := s.findNewestMarkerNumber(ctx, marker.MarkerNumber)\n"},
+	{"archive: a marker needs a deletion", "server/archive/marker.go", "stored := marker\n",
+		`stored := marker; if err := s.Bucket.Delete(ctx, key+".x"); err != nil { return err };`},
 }
 
 var diskBudgetMutations = []mutation{

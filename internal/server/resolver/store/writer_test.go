@@ -17,6 +17,9 @@ func TestHistoryLeavesTheSpaceThatAStartNeeds(t *testing.T) {
 	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 20, AvailBytes: disk.MinWorkingBytes + 1<<20})
 	require.True(t, disk.IsFullError(opened.writer.writeBlocks(blocks)))
 	files.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 300 << 20, AvailBytes: 15 << 20})
+	opened.options.YieldsSpace = func() bool { return true }
+	require.True(t, disk.IsFullError(opened.writer.writeBlocks(blocks)))
+	opened.options.YieldsSpace = nil
 	require.NoError(t, opened.writer.writeBlocks(blocks))
 }
 

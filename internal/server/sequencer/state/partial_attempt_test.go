@@ -63,7 +63,7 @@ func TestRewoundStateNamesNoLaterPosition(t *testing.T) {
 	previous := &Archived{Tags: []protocol.Tag{{Name: "moved", Position: 4}, {Name: "expired", Position: 1}, {Name: "deleted", Position: 4}}}
 	current := &Archived{
 		Retention: cluster.Retention{Oldest: 3}, Ages: AgeClock{Samples: []AgeSample{{Position: 5}, {Position: 6}}},
-		Tags: []protocol.Tag{{Name: "moved", Position: 9}, {Name: "expired", Position: 9}, {Name: "new", Position: 5}, {Name: "late", Position: 6}},
+		Tags: []protocol.Tag{{Name: "moved", Position: 9}, {Name: "expired", Position: 9}, {Name: "new", Position: 5}, {Name: "v2", Position: 6}},
 	}
 	current.Rewind(2, 5, previous)
 	require.Equal(t, []protocol.Tag{{Name: "moved", Position: 4}, {Name: "new", Position: 5}}, current.Tags)
