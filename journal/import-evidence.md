@@ -14,7 +14,7 @@ Git merges from the real ancestry: the last import and the merged exports whose 
 **`BaseSearch` adds a hunk to the base** if both sides had the base's lines and then exactly that hunk, and agents wrote it. So a squash that either side edits again merges cleanly.
 If a side has returned to the base's lines, equal text proves nothing, and the hunk needs one more fact:
 
-- Agents reverted it: the one upstream commit that introduced it has the trailers of an export that had it. That export must follow the last import, or upstream may be taking it again on purpose.
+- Agents reverted it: the one upstream commit that introduced it has the trailers of an export that had it. The revert must be the agents' own, and not an import's: upstream may be landing the export again.
 - Upstream reverted it: an export had it.
 
 **`UndoSearch` makes a conflict** of each hunk that gives a side what that side made and undid: an added line, a removal, a path, a mode or a whole file. What an import wrote does not count for the store, so a reland applies.
@@ -34,12 +34,26 @@ or the file's version shows that agents rewrote it in collected history without 
 | Every undone change conflicts, on both sides. | Upstream's plain revert of a squash would conflict, although an export and upstream's commits decide it. |
 | A squash counts as taken if a commit has several of an export's hunks. | Not built. It is the old guess: a version number in two files passes it. |
 | Every file that agents wrote after a collected export conflicts. | Not built. With nightly collections, that is every file that agents ever edited. |
+| Trailers count only for an export since the last import, any edit next to a reverted export conflicts, and so does the removal of a line that agents once edited. | 96 conflicts in 371 imports of the model, against git's 67. |
 | An equal hunk is undone as soon as an older version lacks it. | Wrong: a line that agents had added counted as a removal that they had undone. An episode now ends only at a version with today's lines. |
 
 ## What it costs
 
-These were silent, and are conflicts now: agents' revert of a squash without trailers, or of an export from before the last import; upstream's reland of a change that agents had reverted;
+These were silent, and are conflicts now: agents' revert of a squash without trailers; upstream's reland of a change that agents had reverted;
 a resolution in git that keeps an earlier text of the agents; and the first upstream change of a file after `redact`, or after `gc` removed its revert. `--on-conflict store` gives the former result for the first.
+
+Dry runs on 4 shared cores, two or three of each:
+
+| Import | Before | After |
+| --- | --- | --- |
+| 100 changed files of 2 million | not run | 0.6 to 0.8 s, 50 MiB |
+| The same, with a million versions of one file | not run | 0.9 to 1.1 s, 80 MiB |
+| One file of 15 KB with 20,000 versions | 0.16 s in the prototype's run | 1.5 to 1.8 s, 112 MiB |
+| 10,000 changed files | 0.8 to 1.2 s | 4.8 s |
+| 3,000 files that both sides changed, agents in one change | 3.0 to 3.2 s | 6.8 to 8.9 s |
+
+Each changed file costs a request for its history. The last case first took 11 s and grew with the square of the change, which each file read again; large changes are now cached.
+The prototype's code was 279 lines shorter than before. This is 1,090 lines longer (560 in internal/tools/git, and 530 in `filehistory`), with the ownership of paths and the export's fixes: samples, parents, earlier names and bounds are what the prototype lacked.
 
 ## What stays open
 

@@ -6,7 +6,7 @@ An import wrote upstream's edit into the other's similar file, and a directory r
 Cause: nothing knew who owned a path. Whatever the repository lacked counted as the agents' new file.
 
 Fix: `lineage.FindForeignPaths` returns the topmost files and directories that the repository lacks and another repository's import has saved. Agents' new files below such a directory go with it.
-The export excludes them as it excludes paths outside `--prefix`, and builds on its own repository's newest import, so it no longer needs `--parent`. The import drops them from the candidates for renames.
+The export excludes them as it excludes paths outside `--prefix`, and builds on its own repository's newest import, so it no longer needs `--parent`. The import drops them from the candidates for renames, and `--replace` keeps them.
 The evidence is the imports' own changes. After a collection it is each file's version, which still lies in the range of an import's records.
 A path at the root whose versions are all the agents' cannot be attributed then, so the export refuses it, unless `--prefix` or `--skip-unexportable` decides.
 
@@ -14,7 +14,7 @@ Not built: a record for each owned path. Tags are the only durable place, and tw
 
 Cost: in a tree with several repositories, an export reads the other repositories' import changes, and lists the tree to compute its digest.
 
-Still open: a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` still makes the whole tree equal to one commit.
+Still open: a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
 
 Two related bugs:
 

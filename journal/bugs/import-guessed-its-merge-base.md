@@ -5,10 +5,11 @@ Shallow clones, edits in review, unions, a restore, more than 32 exports, a patc
 
 Cause: the importer guessed which exports upstream had taken, and put the guess into the merge base. Where evidence was missing, it selected a side.
 
-Fix: [the import compares versions](../import-evidence.md). Three smaller causes had their own fixes:
+Fix: [the import compares versions](../import-evidence.md). Four smaller causes had their own fixes:
 
 - An empty `git merge-base` in a shallow clone stood for the empty tree. It is now a refusal, as is a first import from a shallow clone of a repository that may have begun as an export.
 - A restore from copies kept the records of dropped exports, because their tags are at position 0. It deletes them now, and a commit whose history hash differs is never an ancestor.
+- A shallow clone took its oldest import for the first, and so missed agents' earlier renames. Upstream's deletion of such a file was dropped. The model found this at seed 44.
 - The attributes of a rename's target were not loaded.
 
 Tests: test/merges/evidence_test.go, the package filehistory, and `TestImportMergesAsUpstreamAndAgentsWrote`.

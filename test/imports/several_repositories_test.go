@@ -7,6 +7,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func importLibrary(f *gitFixture, files tree) *gitFixture {
@@ -105,4 +106,32 @@ func TestFirstImportFromAShallowCloneOfAnExportIsRefused(t *testing.T) {
 	f.RunGit("reset", "--hard", "night")
 	f.CommitEdits(tree{"b": absent})
 	requireUnshallowRemedy(f, 1, tree{"a": "1"})
+}
+
+func TestReplaceAfterAForcePushKeepsAnotherRepository(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+	library := importLibrary(f, tree{"lib/main": "1"})
+	removed := f.CommitEdits(tree{"secret/key": "1"})
+	f.RunCommand(0, "import .")
+	f.SaveFiles("agent", tree{"lib/main": "2"})
+	f.RunGit("reset", "--hard", "HEAD~1")
+	f.RequireRefusedImport("import .", "does not descend")
+	require.Equal(t, tree{"app/main": "1", "lib/main": "2"}, f.ReadStore())
+	library.CommitEdits(tree{"lib/new": "3"})
+	library.RunCommand(0, "import .")
+	requireExportedPaths(library, "night", "", "lib/main")
+	f.RunGit("reset", "--hard", removed)
+	f.RequireTreeAfterImport("", tree{"app/main": "1", "secret/key": "1", "lib/main": "2", "lib/new": "3"})
+}
+
+func TestKnownIssueExportHasAnAgentsRootFileThatAnotherRepositoryMerged(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+	library := importLibrary(f, tree{"lib/main": "1"})
+	f.SaveFiles("agent", tree{"notes": "2"})
+	library.RunCommand(0, "export . --branch night")
+	library.MergeBranch("night")
+	library.RunCommand(0, "import .")
+	f.RunCommand(0, "export . --branch night")
+	paths := f.RunGit("diff", "--name-only", "main", "night")
+	knownissue.ExpectFailure(t, paths == "", "the export omits the library's file", paths)
 }

@@ -105,3 +105,14 @@ func TestImportFetchesAPartialClonesBlobsInBatches(t *testing.T) {
 		})
 	}
 }
+
+func TestShallowImportSeesARenameFromBeforeItsOldestImport(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	f := campaigntest.StartGitFixture(t, tree{"old": text})
+	f.SaveFiles("agent", tree{"old": absent, "new": text})
+	f.CommitEdits(tree{"other": "1"})
+	f.RunCommand(0, "import .")
+	f.CommitEdits(tree{"old": absent})
+	f.Repository = f.CreateClone("--depth=2")
+	f.RequireConflicts("new", "old")
+}

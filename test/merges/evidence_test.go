@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestImportTakesUpstreamsRelandOfARevertedSquash(t *testing.T) {
@@ -90,4 +91,31 @@ func TestMergedExportOfAnotherHistoryIsUpstreamsWork(t *testing.T) {
 	require.Zero(t, exitCode, output)
 	f.PutImportTag("git-"+f.RunGit("rev-parse", "main")+"-exported-2", 0)
 	f.RequireTreeAfterImport("", tree{"a": "lost", "b": "2"})
+}
+
+func TestKnownIssueCollectedPatchUndoesARevertInAFileWithOtherEdits(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	f := campaigntest.StartGitFixture(t, tree{"a": text})
+	f.SaveFiles("agent", tree{"a": text + "bad\n"})
+	f.SaveFiles("agent", tree{"a": "good\n" + text})
+	f.CollectHistory()
+	f.CommitEdits(tree{"a": text + "bad\n"})
+	output, _ := f.RunShell("cutlog import .")
+	knownissue.ExpectFailure(t, !strings.Contains(f.ReadStore()["a"], "bad"), "the import keeps the revert, or conflicts", output)
+}
+
+func TestWholeSquashConflictsWithNoLaterEditOrRename(t *testing.T) {
+	text, created := campaigntest.GenerateLines("line", 20), campaigntest.GenerateLines("created", 20)
+	f := campaigntest.StartGitFixture(t, tree{"block": text, "deleted": "1", "binary": "\x001"})
+	f.SaveFiles("agent", tree{"block": text + "a\nb\nc\nd\n", "created": created, "deleted": absent, "binary": "\x002"})
+	f.RunCommand(0, "export . --branch night")
+	f.CommitEdits(tree{"block": "upstream\n" + text})
+	f.RunCommand(0, "import .")
+	f.SquashWithoutTrailers("night")
+	f.CommitEdits(tree{"block": "upstream\n" + text + "a\nb\nc\nD\n", "created": created + "upstream\n"})
+	f.SaveFiles("agent", tree{"renamed": "agent\n" + created, "deleted": "2", "binary": "\x003"})
+	f.SaveFiles("agent", tree{"block": "upstream\n" + text + "A\nb\nc\nd\n", "created": absent})
+	f.RequireTreeAfterImport("", tree{
+		"block": "upstream\n" + text + "A\nb\nc\nD\n", "renamed": "agent\n" + created + "upstream\n", "deleted": "2", "binary": "\x003",
+	})
 }

@@ -36,6 +36,8 @@ type candidate struct {
 type tenure struct {
 	// isHeld means that the side has had the hunk, and isUndone that it has had the base's lines since.
 	isHeld, isUndone bool
+	// isUndoAuthored is that of the oldest version with those lines.
+	isUndoAuthored bool
 	// isExact means that a version had it as a whole hunk, at its index.
 	isExact bool
 	// isAuthored is that of the oldest version with the hunk. isComplete means that the base's lines precede that one.
@@ -142,7 +144,7 @@ func (t *tenure) addVersion(target *candidate, version Version, hunks []hunk) {
 	case isBase && t.isHeld:
 		t.isComplete, t.isDone = true, true
 	case isBase:
-		t.isUndone = true
+		t.isUndone, t.isUndoAuthored = true, version.IsAuthored
 	}
 }
 
@@ -163,9 +165,9 @@ func (c *candidate) isShared() bool {
 	case !c.store.isComplete || !c.store.isAuthored || !c.store.isExact:
 		return false
 	case c.store.isUndone:
-		return !c.upstream.isRepeated && slices.ContainsFunc(c.upstream.firstExports, isQuoted)
+		return c.store.isUndoAuthored && !c.upstream.isRepeated && slices.ContainsFunc(c.upstream.firstExports, isQuoted)
 	}
-	return !c.upstream.isUndone || len(c.store.exports) > 0
+	return !c.upstream.isUndone || c.upstream.isUndoAuthored && len(c.store.exports) > 0
 }
 
 // GetBase returns the base with upstream's newest shared hunks, and the first export that had each of them.

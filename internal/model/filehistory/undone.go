@@ -80,32 +80,62 @@ func isDistinctive(line string) bool {
 	return strings.ContainsFunc(line, func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) })
 }
 
-// listFeatures maps each feature that file has to episode.isExact.
-func (s *UndoSearch) listFeatures(file File) map[feature]bool {
-	features, edits := map[feature]bool{}, s.current.listHunks(file)
+// likeness says how much of a change a version has.
+type likeness uint8
+
+const (
+	// differentText is an edit at that index which upstream cannot have turned into the change.
+	differentText likeness = iota
+	// editableText is one that a reviewer may have turned into the change.
+	editableText
+	sameText
+)
+
+// compareHunks takes two hunks that touch.
+func (s *UndoSearch) compareHunks(edit, target hunk) likeness {
+	switch {
+	case edit == target:
+		return sameText
+	case target.start < 0 && (edit.start == target.start || target.start == wholeFileStart):
+		return editableText
+	case s.options.IsUnion, edit.start < 0 && edit.mode == 0:
+		return differentText
+	case edit.start == edit.end, edit.start < target.end && target.start < edit.end:
+		return editableText
+	}
+	return differentText
+}
+
+func (s *UndoSearch) listFeatures(file File) map[feature]likeness {
+	features, edits := map[feature]likeness{}, s.current.listHunks(file)
 	for _, edit := range edits {
 		for line := range strings.Lines(edit.text) {
 			for _, index := range s.additions[line] {
 				// A merge or a move changes the index of a line, so only a repeated one needs to be at the same index.
 				if !s.isPresent[line] || edit.touches(s.hunks[index]) {
-					features[feature{hunkIndex: index, kind: addedLine, line: line}] = true
+					features[feature{hunkIndex: index, kind: addedLine, line: line}] = sameText
 				}
 			}
 		}
 	}
 	for index, target := range s.hunks {
 		for _, edit := range listTouching(edits, target) {
-			features[feature{hunkIndex: index, kind: touchedRange}] = edit == target
+			touched, compared := feature{hunkIndex: index, kind: touchedRange}, s.compareHunks(edit, target)
+			features[touched] = max(features[touched], compared)
 			if edit == target && target.start == wholeFileStart {
-				features[feature{hunkIndex: index, kind: equalFile}] = true
+				features[feature{hunkIndex: index, kind: equalFile}] = sameText
 			}
 			if target.start < 0 {
 				continue
 			}
-			isExact := edit.start >= 0 && (s.options.IsUnion || edit.isShortening() || target.isShortening())
+			if edit.start >= 0 && edit.isShortening() {
+				compared = sameText
+			} else if edit.start >= 0 {
+				compared = editableText
+			}
 			for lineIndex := max(edit.start, target.start); lineIndex < min(edit.end, target.end); lineIndex++ {
 				if isDistinctive(s.current.lines[lineIndex]) {
-					features[feature{hunkIndex: index, kind: removedLine, lineIndex: lineIndex}] = isExact
+					features[feature{hunkIndex: index, kind: removedLine, lineIndex: lineIndex}] = compared
 				}
 			}
 		}
@@ -124,21 +154,22 @@ func (s *UndoSearch) Add(version Version) {
 		delete(s.held, held)
 		if isHeld || !s.isNewerAuthored && !s.options.CountsMergedChanges {
 			s.isClosed[held] = true
-		} else if run.isExact || run.isExported && (!s.options.IsUnion || s.hunks[held.hunkIndex].start < 0) {
+		} else if run.isExact || run.isExported {
 			s.addUndoneHunk(held.hunkIndex, run.isExact)
 		}
 	}
 	if version.IsParent {
 		return
 	}
-	for held, isExact := range features {
+	for held, compared := range features {
 		if s.held[held] == nil && !s.isClosed[held] {
 			if s.isClosed[held] = !s.isNewerAuthored; s.isNewerAuthored {
 				s.held[held] = &episode{}
 			}
 		}
 		if run := s.held[held]; run != nil {
-			run.isExact, run.isExported = run.isExact || isExact, run.isExported || len(version.Exports) > 0
+			run.isExact = run.isExact || compared == sameText
+			run.isExported = run.isExported || compared == editableText && len(version.Exports) > 0
 		}
 	}
 	s.isNewerAuthored = version.IsAuthored

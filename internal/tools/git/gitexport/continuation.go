@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitformat"
@@ -28,6 +27,10 @@ func (r *exportRun) writeMergeCommit(ctx context.Context, branch *branchState) (
 	if err := cmp.Or(treesErr, mergeErr); err != nil {
 		return "", err
 	}
+	imported, err := r.store.GetChange(ctx, max(branch.position, r.retention.Oldest, 1))
+	if err != nil {
+		return "", err
+	}
 	files, listErr := workspace.ListChanges(ctx, trees[0], merged)
 	reader, err := workspace.OpenObjectReader(ctx)
 	if err != nil {
@@ -37,7 +40,7 @@ func (r *exportRun) writeMergeCommit(ctx context.Context, branch *branchState) (
 	files = slices.DeleteFunc(files, func(file gitrepo.File) bool { return r.isExcluded(file.Path) })
 	return r.RunFastImport(ctx, scratchRef, func(stream *bufio.Writer) error {
 		message := "Merge the earlier exports into commit " + branch.parent.commit + "\n\n" + branch.tipTrailers.Format()
-		r.startCommit(stream, lineage.Identity, time.Time{}, message, branch.parent.commit)
+		r.startCommit(stream, lineage.Identity, imported.GetTime(), message, branch.parent.commit)
 		fmt.Fprintf(stream, "merge %s\n", branch.tip)
 		for _, file := range files {
 			fmt.Fprintf(stream, "D %s\n", gitformat.QuotePath(file.Path))

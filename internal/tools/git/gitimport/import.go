@@ -114,7 +114,7 @@ type importRun struct {
 	source     gitrepo.Source
 	// sourceID identifies the source's path on this host. directoryID is sourceID, or "" if the source is a commit.
 	sourceID, directoryID string
-	// isOutsideSource is the result of dirsource.Source.GetSparseFilter.
+	// isOutsideSource, if set, selects the stored files that the source does not cover: a sparse directory's, or other repositories'.
 	isOutsideSource func(path string) bool
 	tags            []client.Tag
 	lineage         lineage.Lineage

@@ -45,7 +45,8 @@ func (w *changeWriter) checkOverlap(ctx context.Context) error {
 	}
 	tags, err := w.store.ListTags(ctx)
 	if slices.ContainsFunc(protocol.ParseImportRecords(tags), func(record protocol.ImportRecord) bool {
-		return record.Commit != "" && !isKnown[record] && (w.attempt == nil || record != *w.attempt)
+		return record.Commit != "" && !isKnown[record] && (w.attempt == nil || record != *w.attempt) &&
+			!slices.Contains(tags, client.Tag{Name: record.FormatRollbackTagName()})
 	}) {
 		outcome := map[bool]string{false: "nothing was imported", true: "the import is unfinished"}[w.hasSaved]
 		return errors.New(outcome + ", because another import has begun or ended meanwhile; run this one again")

@@ -30,6 +30,12 @@ func (r *Repository) ListCommits(ctx context.Context, included, excluded []strin
 	return commits, err
 }
 
+// ListRoots returns the commits without parents that commit descends from.
+func (r *Repository) ListRoots(ctx context.Context, commit string) ([]string, error) {
+	output, err := r.RunGitWithInput(ctx, commit+"\n", "rev-list", "--max-parents=0", "--stdin")
+	return strings.Fields(output), err
+}
+
 // JoinLines ends each of lines with a newline.
 func JoinLines(lines []string) string {
 	return strings.Join(append(slices.Clip(lines), ""), "\n")

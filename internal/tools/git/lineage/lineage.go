@@ -195,13 +195,23 @@ func (l Lineage) FindReplacePosition() (position uint64, exists bool) {
 	return 0, false
 }
 
-// ListImportsSinceReplace returns the imports from the newest one of a commit that had --replace.
+// IsReplacement reports whether record completed an import with --replace.
+func (l Lineage) IsReplacement(record protocol.ImportRecord) bool {
+	return slices.ContainsFunc(l.Attempts, func(attempt Attempt) bool {
+		return attempt.IsReplace && attempt.Commit != "" && !attempt.IsRolledBack && attempt.EndPosition == record.Position
+	})
+}
+
+// ListImportsSinceReplace returns the imports from the newest one of a commit that had --replace, and kept no other repository.
 func (l Lineage) ListImportsSinceReplace() []protocol.ImportRecord {
 	for _, attempt := range slices.Backward(l.Attempts) {
 		if attempt.IsReplace && attempt.Commit != "" && !attempt.IsRolledBack && !attempt.IsUnfinished() {
-			return slices.DeleteFunc(slices.Clone(l.Imports), func(record protocol.ImportRecord) bool {
-				return record.Position < attempt.EndPosition
-			})
+			index := slices.IndexFunc(l.Imports, func(record protocol.ImportRecord) bool { return record.Position >= attempt.EndPosition })
+			if index < 0 {
+				return nil
+			} else if IsExactImport(l.Imports[index]) || l.RootCommits[l.Imports[index].Commit] == nil {
+				return l.Imports[index:]
+			}
 		}
 	}
 	return l.Imports

@@ -34,11 +34,14 @@ func (l Lineage) ListForeignImports(ctx context.Context, repository *gitrepo.Rep
 	}
 	var foreign []protocol.ImportRecord
 	isOwn := map[string]bool{}
-	for _, record := range slices.Backward(l.ListImportsSinceReplace()) {
+	records := l.ListImportsSinceReplace()
+	for _, record := range slices.Backward(records) {
 		roots := l.RootCommits[record.Commit]
 		key := strings.Join(roots, " ")
 		if _, isKnown := isOwn[key]; !isKnown {
-			for _, other := range append([]string{record.Commit}, roots...) {
+			// A force push may have removed the newest import, and a shallow clone lacks the first.
+			first := slices.IndexFunc(records, func(other protocol.ImportRecord) bool { return slices.Equal(l.RootCommits[other.Commit], roots) })
+			for _, other := range append([]string{record.Commit, records[first].Commit}, roots...) {
 				mergeBase, err := repository.FindMergeBase(ctx, commit, other)
 				if err != nil {
 					return nil, err

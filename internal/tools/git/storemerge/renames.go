@@ -20,7 +20,10 @@ const (
 
 // findDeletedFiles returns the last version of each file that the store has deleted in its newest changes, or since a recent export.
 // Any of them may be an earlier name of a merged file: a squash may even take a file under another name, and never have its path.
-func (e *evidence) findDeletedFiles(ctx context.Context, base string) (map[string]step, error) {
+func (e *evidence) findDeletedFiles(ctx context.Context, base string, paths map[string]bool) (map[string]step, error) {
+	if hasNewFile, err := e.hasNewFile(ctx, paths); err != nil || !hasNewFile {
+		return nil, err
+	}
 	m, deleted, isPending := e.merger, map[string]step{}, map[string]bool{}
 	floor := max(e.retention.Oldest, 1)
 	if len(e.ancestors) > 0 {
@@ -83,6 +86,24 @@ func (e *evidence) findDeletedFiles(ctx context.Context, base string) (map[strin
 		next = tree.position
 	}
 	return deleted, nil
+}
+
+// hasNewFile reports whether the store lacks one of paths, now or in the oldest tree that findDeletedFiles reads.
+func (e *evidence) hasNewFile(ctx context.Context, paths map[string]bool) (bool, error) {
+	oldest := e.snapshot.Position()
+	if len(e.ancestors) > 0 {
+		oldest = e.ancestors[0].position
+	}
+	if len(e.recentExports) > 0 {
+		oldest = min(oldest, e.recentExports[0])
+	}
+	for _, position := range []uint64{e.snapshot.Position(), min(e.retention.FindTree(oldest), e.snapshot.Position())} {
+		entries, err := e.merger.statPaths(ctx, e.merger.store.NewSnapshot(position), paths)
+		if err != nil || slices.ContainsFunc(entries, func(entry client.Entry) bool { return entry.Version == 0 }) {
+			return true, err
+		}
+	}
+	return slices.ContainsFunc(e.samples, func(tree sample) bool { return tree.commit != "" && tree.position >= oldest }), nil
 }
 
 // linkPaths finds the renames of both sides that involve paths. deleted is the result of findDeletedFiles.

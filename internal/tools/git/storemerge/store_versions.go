@@ -3,6 +3,7 @@ package storemerge
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -21,6 +22,9 @@ const (
 	maxFileVersions     = 10_000
 	maxFileHistoryBytes = 256 << 20
 )
+
+// minCachedOperations is the size from which a change is not read again for another file.
+const minCachedOperations = 32
 
 // step is a version whose content is not read yet. It is entry in the store, or blob in git. If both are zero, the file is absent.
 type step struct {
@@ -81,6 +85,11 @@ type versionLister struct {
 	lookups sync.Map
 	// gitMutex guards the workspace.
 	gitMutex sync.Mutex
+
+	// editsMutex guards the edits of paths in the large changes that were read, and the positions of those.
+	editsMutex  sync.Mutex
+	cachedEdits map[string][]pathEdit
+	isCached    map[uint64]bool
 }
 
 // lookUp returns the state of the file that has had paths in one sample. It reads all of l.paths at once.
@@ -114,35 +123,90 @@ func (l *versionLister) lookUp(ctx context.Context, tree sample, paths []string)
 	return found, err
 }
 
+// pathEdit is a put or a deletion. previous is the position of the version that it replaced, or 0 if that is unknown.
+type pathEdit struct {
+	step
+	previous uint64
+}
+
+// parseEdits returns the edit of path in published, if there is one. It caches those of the other paths,
+// so that a large change is read once, and not once for each of its files.
+func (l *versionLister) parseEdits(published *client.PublishedChange, path string) (edits []pathEdit) {
+	isAuthored, operations := !l.lineage.IsImported(published), pathedit.ListEdits(published)
+	l.editsMutex.Lock()
+	defer l.editsMutex.Unlock()
+	for _, operation := range operations {
+		edit := pathEdit{step{entry: pathedit.GetResult(published, operation), position: published.Position}, 0}
+		if operation.BaseSequence == 0 {
+			edit.previous = operation.BaseVersion
+		}
+		if edit.IsAuthored = isAuthored; operation.Path == path {
+			edits = append(edits, edit)
+		} else if l.paths[operation.Path] && len(published.Operations) >= minCachedOperations && !l.isCached[published.Position] {
+			l.cachedEdits[operation.Path] = append(l.cachedEdits[operation.Path], edit)
+		}
+	}
+	if len(published.Operations) >= minCachedOperations {
+		l.isCached[published.Position] = true
+	}
+	return edits
+}
+
+// findCachedEdit returns the newest cached edit of path in (floor, last], or one at floor.
+func (l *versionLister) findCachedEdit(path string, floor, last uint64) (found pathEdit) {
+	l.editsMutex.Lock()
+	defer l.editsMutex.Unlock()
+	found.position = floor
+	for _, edit := range l.cachedEdits[path] {
+		if found.position < edit.position && edit.position <= last {
+			found = edit
+		}
+	}
+	return found
+}
+
+// streamEdits yields the edits of path in (floor, last], newest first.
+func (l *versionLister) streamEdits(ctx context.Context, path string, floor, last uint64) iter.Seq2[pathEdit, error] {
+	return func(yield func(pathEdit, error) bool) {
+		for last > floor {
+			cached := l.findCachedEdit(path, floor, last)
+			if filter := (client.HistoryFilter{From: cached.position + 1, To: last, Path: path, NewestFirst: true}); filter.From <= last {
+				for published, err := range l.merger.store.ListHistory(ctx, filter) {
+					if err != nil {
+						yield(pathEdit{}, err)
+						return
+					} else if edits := l.parseEdits(published, path); len(edits) > 0 && !yield(edits[0], nil) {
+						return
+					}
+				}
+			}
+			if cached.position == floor || !yield(cached, nil) {
+				return
+			}
+			last = cmp.Or(cached.previous, cached.position-1)
+		}
+	}
+}
+
 // listEdits returns the puts and deletions of paths after floor, oldest first. A deletion's entry has only its path.
 func (l *versionLister) listEdits(ctx context.Context, paths []string) (edits []step, floor uint64, _ error) {
 	if l.retention.Oldest > 1 {
 		floor = min(l.retention.Oldest, l.snapshot.Position())
 	}
-	for _, path := range paths {
+	for _, path := range slices.DeleteFunc(slices.Clone(paths), isInvalidPath) {
 		current, err := l.lookUp(ctx, sample{position: l.snapshot.Position()}, []string{path})
-		filter := client.HistoryFilter{From: floor + 1, To: cmp.Or(current.entry.Version, l.snapshot.Position()), Path: path, NewestFirst: true}
 		if err != nil {
 			return nil, 0, err
-		} else if filter.From > filter.To || isInvalidPath(path) {
-			continue
 		}
 		var versionCount, byteCount uint64
-		for published, err := range l.merger.store.ListHistory(ctx, filter) {
+		for edit, err := range l.streamEdits(ctx, path, floor, cmp.Or(current.entry.Version, l.snapshot.Position())) {
 			if err != nil {
 				return nil, 0, err
 			} else if versionCount++; versionCount > maxFileVersions || byteCount > maxFileHistoryBytes {
-				floor = published.Position
+				floor = edit.position
 				break
 			}
-			isAuthored := !l.lineage.IsImported(published)
-			for _, operation := range pathedit.ListEdits(published) {
-				if operation.Path == path {
-					edit := step{entry: pathedit.GetResult(published, operation), position: published.Position}
-					edit.IsAuthored, byteCount = isAuthored, byteCount+operation.Size
-					edits = append(edits, edit)
-				}
-			}
+			edits, byteCount = append(edits, edit.step), byteCount+edit.entry.Size
 		}
 	}
 	edits = slices.DeleteFunc(edits, func(edit step) bool { return edit.position <= floor })
@@ -150,8 +214,8 @@ func (l *versionLister) listEdits(ctx context.Context, paths []string) (edits []
 	return edits, floor, nil
 }
 
-// listSteps returns the versions of the file that has had paths, newest first. hasGap means that older ones may have existed.
-func (l *versionLister) listSteps(ctx context.Context, paths []string) (steps []step, hasGap bool, _ error) {
+// listSteps returns the versions of the file that has had paths, newest first. Those through floor are samples.
+func (l *versionLister) listSteps(ctx context.Context, paths []string) (steps []step, floor uint64, _ error) {
 	edits, floor, err := l.listEdits(ctx, paths)
 	existing := map[string]client.Entry{}
 	for _, path := range paths {
@@ -197,10 +261,10 @@ func (l *versionLister) listSteps(ctx context.Context, paths []string) (steps []
 		steps[index].Exports, end = l.recentExports[first:last], steps[index].position
 	}
 	if err != nil || floor == 0 || len(steps) == 1 {
-		return steps, false, err
+		return steps, floor, err
 	}
 	steps, err = l.insertParents(ctx, steps, editCount, paths)
-	return steps, !steps[len(steps)-1].IsParent, err
+	return steps, floor, err
 }
 
 // insertParents follows each of steps from firstSample on with the file of the imported commit that it descends from.

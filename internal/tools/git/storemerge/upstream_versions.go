@@ -25,7 +25,7 @@ func (b *Bases) loadUpstreamHistory(ctx context.Context) (*upstreamHistory, erro
 	var excluded, options []string
 	if lastImport.commit != "" {
 		excluded, options = []string{lastImport.commit}, []string{"--ancestry-path"}
-	} else if len(b.exports) == 0 {
+	} else if len(b.exports) == 0 || len(b.ancestors) == 0 && len(b.lineage.Imports) > 0 {
 		return history, nil
 	}
 	descendants, err := m.ListCommits(ctx, []string{m.source.ID}, excluded, options...)
@@ -43,11 +43,8 @@ func (b *Bases) loadUpstreamHistory(ctx context.Context) (*upstreamHistory, erro
 	for commit := m.source.ID; ; {
 		quoted := b.upstreamExports[commit]
 		mergesExport := len(parents[commit]) > 1 && isMerged[parents[commit][1]]
-		// Upstream may have had an earlier export already, and then takes it again on purpose.
-		commits, history.versions = append(commits, commit), append(history.versions, filehistory.Version{
-			IsAuthored: len(quoted) == 0 && !mergesExport,
-			Exports:    slices.DeleteFunc(slices.Clone(quoted), func(position uint64) bool { return position <= lastImport.position }),
-		})
+		commits = append(commits, commit)
+		history.versions = append(history.versions, filehistory.Version{IsAuthored: len(quoted) == 0 && !mergesExport, Exports: quoted})
 		index := slices.IndexFunc(parents[commit], func(parent string) bool { return parents[parent] != nil || parent == lastImport.commit })
 		if index < 0 {
 			break

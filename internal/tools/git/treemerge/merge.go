@@ -18,8 +18,8 @@ import (
 // git reads the attributes of a merge from the working tree.
 const attributesDirectory = "attributes"
 
-// unionDriver replaces git's own, which restores lines that one side removed. It leaves its conflicts to resolveUnions.
-const unionDriver = "git merge-file --quiet %A %O %B || false"
+// unionDriver replaces git's own, which restores lines that one side removed. It fails, and so leaves the file to resolveUnions.
+const unionDriver = "false"
 
 // The exit codes of git.
 const (
