@@ -39,7 +39,7 @@ func TestRebaseStopsAtAnExpiredSequence(t *testing.T) {
 	rebased, err := successor.RetryWithRebase(f.ctx, loser, lost)
 	require.NoError(t, err)
 	require.Equal(t, client.StatusApplied, rebased.Status)
-	f.putFileAs("third", "file", []byte("A\nb\nc\n"), rebased.Position) // so that the loser merges again
+	f.putFileAs("third", "file", []byte("a\nb\nc\n"), rebased.Position) // the loser then applies without the collected changes
 	headPosition := f.collectEarlierChanges()
 
 	receipt, err := f.agent.RetryWithRebase(f.ctx, loser, lost)
