@@ -12,4 +12,4 @@
 
 **Cost.** A file whose base the restore lost is merged by hand.
 
-**Test.** `TestUnsavedEditsAreMergedAfterARestore`.
+**Test.** `TestUnsavedEditsAreMergedAfterARestore`, `TestUnsavedEditsOfAMountSurviveARestore`.
