@@ -38,5 +38,8 @@ func TestCollectionFreesTheRedactionLimit(t *testing.T) {
 // The sequencers have no trees, so they cannot tell whether the tagged one has a redacted version.
 func TestKnownIssueTagKeepsCollectedRedactionsAtTheLimit(t *testing.T) {
 	err := planNextRedaction(newStateAtRedactionLimit(t, 5))
+	if err != nil {
+		require.ErrorContains(t, err, "delete that tag first")
+	}
 	knownissue.ExpectFailure(t, err == nil, "a redaction is possible without deleting a tag", err)
 }

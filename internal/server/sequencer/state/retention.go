@@ -104,7 +104,8 @@ func (s *State) PlanRedaction(redaction cluster.Redaction, collectedFrom uint64)
 	err := cmp.Or(change.CheckLimit("redaction count", len(planned.Redactions), maxRedactionCount),
 		change.CheckLimit("size of the redacted paths", pathBytes, maxRedactionPathBytes))
 	if err != nil {
-		return planned, apierror.New(apierror.LimitExceeded, "%s; `cutlog gc` drops the redactions whose versions it expires",
+		return planned, apierror.New(apierror.LimitExceeded, "%s; `cutlog gc` drops the redactions whose versions it expires; "+
+			"a tag between a redaction's first version and its creation keeps it, so delete that tag first",
 			apierror.From(err).Message)
 	}
 	return planned, nil
