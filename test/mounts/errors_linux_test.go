@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -185,9 +186,38 @@ func TestInodeNumbersSurviveEviction(t *testing.T) {
 	mounted.runScript("echo 2 >>d/claimed; echo 1 >d/new; mv e f")
 	const listNumbers = "find . -printf '%p %i\\n'"
 	expected := mounted.runScript(listNumbers)
-	// A remount evicts the unused inodes.
-	require.NoError(t, unix.Mount("", mounted.directory, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
+	mounted.evictInodes()
 	require.Equal(t, expected, mounted.runScript(listNumbers))
+}
+
+// As in `sed -i`, one thread creates the new file while it has the old one open, and closes both before the rename.
+func TestEvictionKeepsTheBaseOfATemporaryFile(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root may remount")
+	}
+	f := startFixture(t, tree{"d/file": fiveLines})
+	mounted := f.startMount()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	directory, err := os.Open(mounted.getPath("d"))
+	require.NoError(t, err)
+	defer directory.Close()
+	file, err := os.Open(mounted.getPath("d/file"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(mounted.getPath("d/new"), []byte("own\n"+fiveLines), 0o666))
+	require.NoError(t, file.Close())
+	f.SaveFiles("other", tree{"d/file": fiveLines + "other\n"})
+	mounted.runCommand(0, "changes")
+	mounted.evictInodes()
+	mounted.runCommand(0, "sync")
+	require.NoError(t, os.Rename(mounted.getPath("d/new"), mounted.getPath("d/file")))
+	mounted.runCommand(0, "save", "--rebase")
+	require.Equal(t, "own\n"+fiveLines+"other\n", f.Run("cat", "d/file"))
+}
+
+// evictInodes needs root. A remount evicts the unused inodes.
+func (m *mountProcess) evictInodes() {
+	require.NoError(m.T, unix.Mount("", m.directory, "", unix.MS_REMOUNT|unix.MS_NOSUID|unix.MS_NODEV, ""))
 }
 
 func TestCopyOfACheckoutKeepsTheMountsState(t *testing.T) {

@@ -130,6 +130,7 @@ func (f *fileSystem) finishCommand(command *commandHandle) {
 	f.reads.detectRotation()
 	f.command, f.preparedTree = nil, nil
 	f.pruneStaleReads()
+	f.releaseNodes()
 	f.mutex.Unlock()
 	<-f.commandLock
 }

@@ -57,6 +57,7 @@ type fileSystem struct {
 	// notifications have not been sent yet.
 	notifications []notification
 	staleReads    map[string][]*staleRead
+	retainedNodes map[*node]bool
 	// staleOpens holds, by thread, each open that has just failed with ESTALE.
 	staleOpens map[uint32]staleOpen
 }
@@ -71,7 +72,7 @@ func newFileSystem(ctx context.Context, backing *os.File, connection *storedtree
 	f := &fileSystem{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), ctx: ctx, connection: connection, options: options, backing: backing,
 		commandLock: make(chan struct{}, 1), namespaceLock: make(chan struct{}, 1), nodeTable: newNodeTable(), handles: map[uint64]any{},
-		staleReads: map[string][]*staleRead{}, staleOpens: map[uint32]staleOpen{},
+		staleReads: map[string][]*staleRead{}, staleOpens: map[uint32]staleOpen{}, retainedNodes: map[*node]bool{},
 		view: view{root: root, umask: uint32(umask), owner: *fuse.CurrentOwner()}, reads: readLog{root: root},
 	}
 	if err := f.openCheckout(); err != nil {
@@ -183,6 +184,7 @@ func (f *fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name strin
 func (f *fileSystem) Forget(id, lookupCount uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.retainNode(f.nodes[id])
 	f.forgetNode(id, lookupCount)
 }
 

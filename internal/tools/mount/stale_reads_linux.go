@@ -24,15 +24,15 @@ type nodeReads struct {
 	threads []uint32
 	// command is the last one during which the file was open.
 	command *commandHandle
-	// temporaryFile is the last file that a thread has created beside this one while it had this one open, as `sed -i` does.
-	temporaryFile *node
+	// temporaryInode is that of the last file that a thread has created beside this one while it had this one open, as `sed -i` does.
+	temporaryInode uint64
 }
 
 // staleRead is the nodeReads of a file that step has replaced or deleted.
 type staleRead struct {
-	base          checkout.Base
-	step          *treeStep
-	temporaryFile *node
+	base           checkout.Base
+	step           *treeStep
+	temporaryInode uint64
 	// processes have not opened the path since.
 	processes                          map[uint32]bool
 	overlapsCommand, isReplacementRead bool
@@ -69,7 +69,7 @@ func (f *fileSystem) noteTemporaryFile(created *node, threadID uint32) {
 	for _, open := range f.handles {
 		if handle, isFile := open.(*fileHandle); isFile && handle.threadID == threadID && handle.node.reads != nil {
 			if handle.node.parent == created.parent {
-				handle.node.reads.temporaryFile = created
+				handle.node.reads.temporaryInode = created.backingInode
 			}
 		}
 	}
@@ -90,7 +90,7 @@ func (f *fileSystem) addStaleRead(outdated *node, path string) {
 		return
 	}
 	stale := &staleRead{
-		base: outdated.reads.base, step: f.lastStep, temporaryFile: outdated.reads.temporaryFile, processes: map[uint32]bool{},
+		base: outdated.reads.base, step: f.lastStep, temporaryInode: outdated.reads.temporaryInode, processes: map[uint32]bool{},
 		overlapsCommand: outdated.reads.command == f.lastStep.command,
 	}
 	for _, threadID := range outdated.reads.threads {
@@ -114,7 +114,8 @@ func (s *staleRead) isSourceOf(processID uint32) bool {
 func (f *fileSystem) findStaleBase(path string, threadID uint32, renamed *child) (_ checkout.Base, isStale bool) {
 	for _, stale := range f.staleReads[path] {
 		processID := getProcessID(threadID)
-		if stale.isSourceOf(processID) || renamed != nil && renamed.getNode() == stale.temporaryFile && stale.processes[processID] {
+		isTemporary := renamed != nil && renamed.getNode() != nil && renamed.getNode().backingInode == stale.temporaryInode
+		if stale.isSourceOf(processID) || isTemporary && stale.processes[processID] {
 			return stale.base, true
 		}
 	}
@@ -151,12 +152,39 @@ func (f *fileSystem) pruneStaleReads() {
 				return false
 			}
 			maps.DeleteFunc(stale.processes, func(processID uint32, _ bool) bool {
-				return !stale.isSourceOf(processID) && stale.temporaryFile == nil || getProcessID(processID) == 0
+				return !stale.isSourceOf(processID) && stale.temporaryInode == 0 || getProcessID(processID) == 0
 			})
 			return len(stale.processes) == 0
 		})
 		if len(f.staleReads[path]) == 0 {
 			delete(f.staleReads, path)
+		}
+	}
+}
+
+// needsReads reports whether a write may still follow the reads of a node that the kernel evicts.
+func (f *fileSystem) needsReads(evicted *node) bool {
+	if evicted == nil || evicted.reads == nil || evicted.parent == nil {
+		return false
+	}
+	isRunning := func(threadID uint32) bool { return getProcessID(threadID) != 0 }
+	return f.command != nil || evicted.reads.temporaryInode != 0 && slices.ContainsFunc(evicted.reads.threads, isRunning)
+}
+
+// retainNode takes a reference to a node that needsReads, so that it outlasts the kernel's.
+func (f *fileSystem) retainNode(evicted *node) {
+	if f.needsReads(evicted) && !f.retainedNodes[evicted] {
+		evicted.lookupCount++
+		f.retainedNodes[evicted] = true
+	}
+}
+
+// releaseNodes is called after a command.
+func (f *fileSystem) releaseNodes() {
+	for retained := range f.retainedNodes {
+		if !f.needsReads(retained) {
+			delete(f.retainedNodes, retained)
+			f.forgetNode(retained.id, 1)
 		}
 	}
 }
