@@ -15,6 +15,9 @@ while it responds. A first start needs every voter, so no group forms. An empty 
 A voter that is bootstrapped by mistake after the group has formed would replay the leader's log on its own state. It now discards that state,
 which is only entry 1, and copies the group's. An ID without a digest counts as another state, so this also protects the histories of earlier releases.
 
+The tester's script passed with this fix alone. Since [hosts record the archive](cluster-files-did-not-follow-the-view.md), its plain bootstrap is refused earlier, by that archive's owner.
+The script then failed to delete a data directory that did not exist. A bootstrap now creates its directories first, so an unusable one also fails before the copy.
+
 **Rejected.** A digest in every Raft message would also separate voters that were each overridden while they could not reach the other.
 That case needs two overrides and a partition, and the field would be on the path of every cut.
 
