@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted(t *testing.T) {
@@ -48,4 +50,15 @@ func TestMoveOfAFileThatTheStoreDeletedIsAConflict(t *testing.T) {
 	require.Empty(t, f.RunIn(returning, 0, "changes").Stdout)
 	f.RunIn(direct, 0, "save", "--resolved", "login")
 	require.Equal(t, "auth/kept\nlogin/debug\n", f.Run("ls"))
+}
+
+func TestKnownIssueSyncMissesAMovedAndEditedFileThatTheStoreDeleted(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"old": "debug\n"})
+	directory := f.CreateCheckout()
+	runShell(t, directory, "mv old new; echo edit >>new")
+	f.SaveFiles("other", tree{"old": absent})
+	output, exitCode := f.runScript(directory, "cutlog sync")
+	require.Contains(t, output, "at position 2")
+	knownissue.ExpectFailure(t, exitCode == exitConflict, "the sync reports a conflict", output)
 }

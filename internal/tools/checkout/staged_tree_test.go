@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 // stageTree stages the content "new" at paths, which are sorted.
@@ -77,4 +79,15 @@ func TestRecoveryOfAStagedDirectory(t *testing.T) {
 			f.requireRecovered(path, test.expectedVersion, "")
 		})
 	}
+}
+
+func TestKnownIssueDeletionBeforeTheLogOfItsDirectoryIsUndone(t *testing.T) {
+	f := newRaceFixture(t)
+	updates := f.stageTree("fresh/deleted", "fresh/kept")
+	require.NoError(t, f.commitIntents(updates))
+	f.logStagedFiles(f.cursor, updates)
+	require.NoError(t, errors.Join(f.root.Rename(f.stagedTree+"/fresh", "fresh"), f.root.Remove("fresh/deleted"), f.recoverStagedFiles()))
+	base, err := f.loadRecord("fresh/deleted")
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, !base.isAbsent(), "the file has a base, so its deletion is an edit", base)
 }
