@@ -29,7 +29,7 @@ var historyMutations = []mutation{
 		"s.truncateHistory(store, restore.ShortSegments)", "s.truncateHistory(store, nil)"},
 	{"a restore counts a damaged record as held", sequencerDirectory + "takeover/survey.go", "if gap.Last > after {", "if false {"},
 	{"a restore keeps the tags of deleted positions", sequencerDirectory + "state/restore.go",
-		"if position > s.LastPosition {", "if false && position > s.LastPosition {"},
+		"if max(position, protocol", "if false && max(position, protocol"},
 	{"restore: a majority of voters starts on copies", sequencerDirectory + "consensus/gate_copies.go",
 		"len(copies)+emptyCount > len(membership.Voters)/2", "emptyCount < 0"},
 	{"restore: an override starts voters that are all copies", sequencerDirectory + "consensus/gate_copies.go",

@@ -120,7 +120,7 @@ func (a *Archived) Rewind(cut, position uint64, previous *Archived) {
 		if earlierPosition, found := earlier[tag.Name]; tag.Position > position && found {
 			tag.Position = earlierPosition
 		}
-		if tag.Position <= position && a.Retention.CheckTree(tag.Position) == nil {
+		if max(tag.Position, protocol.ParseRecordedPosition(tag.Name)) <= position && a.Retention.CheckTree(tag.Position) == nil {
 			tags = append(tags, tag)
 		}
 	}

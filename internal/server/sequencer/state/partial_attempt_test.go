@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,7 @@ func TestRewoundStateNamesNoLaterPosition(t *testing.T) {
 		Retention: cluster.Retention{Oldest: 3}, Ages: AgeClock{Samples: []AgeSample{{Position: 5}, {Position: 6}}},
 		Tags: []protocol.Tag{{Name: "moved", Position: 9}, {Name: "expired", Position: 9}, {Name: "new", Position: 5}, {Name: "v2", Position: 6}},
 	}
+	current.Tags = append(current.Tags, protocol.Tag{Name: protocol.FormatSettlementTagName(strings.Repeat("0", 40), 6), Position: 4})
 	current.Rewind(2, 5, previous)
 	require.Equal(t, []protocol.Tag{{Name: "moved", Position: 4}, {Name: "new", Position: 5}}, current.Tags)
 	require.Equal(t, []AgeSample{{Position: 5}}, current.Ages.Samples)
