@@ -18,6 +18,9 @@ the copied tables and logs were empty, and every sequencer discarded its state. 
 **Incomplete at first.** The first fix flushed only the ancestors of the resolved path. A second tester (a model) replaced the old directory with a symlink to the new one. A power loss undid that,
 the nodes started on the old directories, and 23 acknowledged saves were gone without a problem in the status. Each directory that holds a symlink on the way is now flushed too.
 
+**Incomplete again.** The archive of `cutlog dev` moves with the nodes' directories, and nothing flushed it. The test had moved no archive, because none was written in its first 20 s.
+A checkpoint at each stop changed that: with the archive copied too, the power loss left `identity/history` corrupt, and no leader started. Each sequencer now flushes that archive at its start.
+
 **Pitfall.** Closing any descriptor of `node.lock` releases the process's lock, so the walk skips it.
 
 **Cost.** One `fsync` for each file at a start, 16 at a time. After a copy, the start waits until it is on the disk.

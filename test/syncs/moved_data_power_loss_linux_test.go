@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 )
 
@@ -47,6 +48,8 @@ func TestMovedDataSurvivesAPowerLoss(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(node.DataDirectory, "node.witness")))
 		require.NoError(t, os.CopyFS(filepath.Join(mountPoint, node.Name), os.DirFS(node.DataDirectory)))
 	}
+	archiveFiles := os.DirFS(filepath.Join(f.Directory, archive.DevDirectoryName))
+	require.NoError(t, os.CopyFS(filepath.Join(mountPoint, archive.DevDirectoryName), archiveFiles))
 	startOnFileSystem(mountPoint)
 	f.SaveFiles("after", tree{"after": "saved after the move"})
 

@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/disk"
+	"github.com/civet-labs/cutlog/internal/server/archive"
 )
 
 // startFlushParallelism lets the drive merge the flushes of many files.
@@ -85,5 +87,17 @@ func flushPath(files vfs.FS, path string) error {
 	}
 	// The pages of a failed flush are clean, so the next start would flush nothing and still read them.
 	disk.DropCachedRange(file, 0, 0)
+	return err
+}
+
+// flushDevArchive is flushDataDirectory for the archive of `cutlog dev`, which is moved together with the nodes' directories.
+func (p *process) flushDevArchive() error {
+	if p.Self.Role != cluster.Sequencer || p.Views.Get().ArchiveURL != archive.DevURL {
+		return nil
+	}
+	err := flushDataDirectory(vfs.Default, filepath.Join(p.DataDirectory, "..", archive.DevDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) { // the leader reports a missing archive
+		return nil
+	}
 	return err
 }
