@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the bugs in docs/known-issues.md. Their names begin with TestKnownIssue.
+// Package knownissue marks the tests of the known issues in README.md. Their names begin with TestKnownIssue.
 package knownissue
 
 import "testing"
@@ -7,7 +7,7 @@ import "testing"
 func ExpectFailure(t testing.TB, isCorrect bool, expected string, actual any) {
 	t.Helper()
 	if isCorrect {
-		t.Fatalf("%s: the bug is gone, so assert that, and remove it from docs/known-issues.md", expected)
+		t.Fatalf("%s: the bug is gone, so assert that, and remove it from README.md", expected)
 	}
 	t.Logf("expected failure: expected that %s; got %+v", expected, actual)
 }
