@@ -1,0 +1,42 @@
+package merges
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+)
+
+// Upstream takes a whole export in each case, so the export's record and upstream's commits show whose change it is.
+func TestKnownIssueImportConflictsAfterAWholeExportAndARevert(t *testing.T) {
+	for name, startCase := range map[string]func(*testing.T) *gitFixture{
+		"agents revert a squash without trailers": func(t *testing.T) *gitFixture {
+			f, _ := campaigntest.StartUndoFixture(t, (*gitFixture).SquashWithoutTrailers)
+			return f
+		},
+		"agents revert a squashed line of a union file": func(t *testing.T) *gitFixture {
+			f := campaigntest.StartGitFixture(t, tree{".gitattributes": "log merge=union\n", "log": "0\n"})
+			f.SaveFiles("agent", tree{"log": "0\nexported\n"})
+			f.RunCommand(0, "export . --branch night")
+			f.SquashWithoutTrailers("night")
+			f.SaveFiles("agent", tree{"log": "0\nagent\n"})
+			f.CommitEdits(tree{"log": "0\nexported\nlater\n"})
+			return f
+		},
+		"upstream reverts a merged revert": func(t *testing.T) *gitFixture {
+			f, _ := campaigntest.StartUndoFixture(t, (*gitFixture).MergeBranch)
+			f.RunCommand(0, "export . --branch first")
+			f.MergeBranch("first")
+			f.RunGit("revert", "--no-edit", "first")
+			return f
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, exitCode := startCase(t).RunShell("cutlog import .")
+			require.Contains(t, []int{0, exitConflict}, exitCode, output)
+			knownissue.ExpectFailure(t, exitCode == 0, "the import has no conflict", output)
+		})
+	}
+}
