@@ -19,6 +19,7 @@ If a side has returned to the base's lines, equal text proves nothing, and the h
 
 **`UndoSearch` makes a conflict** of each hunk that gives a side what that side made and undid: an added line, a removal, a path, a mode or a whole file. What an import wrote does not count for the store, so a reland applies.
 A different edit of the same lines counts only if agents exported theirs, because a reviewer may have rewritten it.
+A change does not count if upstream has had it since agents made it, and has lost it again. Without that, an independent tester (a model) got a conflict for nearly every `git revert` of an export whose earlier text agents had also written.
 
 The store's versions are its retained changes. Before those come samples: the trees of exports and imports, or an export's commit, each followed by the imported commit that it descends from. That parent shows whether agents wrote a line.
 Renames link the paths of a file: git's on both sides, those of single upstream commits, and the files that the store deleted in its last 50,000 operations or since a recent export.
@@ -39,8 +40,11 @@ or the file's version shows that agents rewrote it in collected history without 
 
 ## What it costs
 
-These were silent, and are conflicts now: agents' revert of a squash without trailers; upstream's reland of a change that agents had reverted;
+These were silent, and are conflicts now: agents' revert of a squash without trailers;
 a resolution in git that keeps an earlier text of the agents; and the first upstream change of a file after `redact`, or after `gc` removed its revert. `--on-conflict store` gives the former result for the first.
+
+The model passed 204 seeds but for two, which showed an advised export that could not be merged and a fault of its own oracle. 304 of 1,240 imports conflicted, and 252 of git's merges: 4.2 points more.
+That run preceded the rule on changes that upstream has had. It imitates a restore by changing an export's history hash.
 
 Dry runs on 4 shared cores, two or three of each:
 

@@ -11,7 +11,7 @@ An import's result may become a conflict only where the facts do not decide the 
 | --- | --- |
 | The merge model's limit of 30% conflicts became git's share plus 6 points, widened for small samples. | At the default 37 imports that permitted 38%. The product has 9 (24%), so the 30% is back beside the new limit. |
 | Agents' revert of a whole squash without trailers became a conflict. 11 tests now pass `--on-conflict store`, two list one more path, and two tests of `merge=union` keep the trailers instead. | Against the rule, and the product fails the former assertions. No work is lost. |
-| `TestImportAcceptsThatUpstreamRevertedARevert` expects a conflict. | The same. Upstream has merged the export with the revert, so ancestry decides. |
+| `TestImportAcceptsThatUpstreamRevertedARevert` expects a conflict. | The same. Upstream has merged the export with the revert, so ancestry decides. Since fixed: the test expects no conflict again. |
 
 The last two follow from [the import's own rule](import-evidence.md), which makes a conflict of every change that a side made and undid. `TestKnownIssueImportConflictsAfterAWholeExportAndARevert` runs both. No fix was tried.
 

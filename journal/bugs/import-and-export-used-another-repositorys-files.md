@@ -8,13 +8,15 @@ Cause: nothing knew who owned a path. Whatever the repository lacked counted as 
 Fix: `lineage.FindForeignPaths` returns the topmost files and directories that the repository lacks and another repository's import has saved. Agents' new files below such a directory go with it.
 The export excludes them as it excludes paths outside `--prefix`, and builds on its own repository's newest import, so it no longer needs `--parent`. The import drops them from the candidates for renames, and `--replace` keeps them.
 The evidence is the imports' own changes. After a collection it is each file's version, which still lies in the range of an import's records.
-A path at the root whose versions are all the agents' cannot be attributed then, so the export refuses it, unless `--prefix` or `--skip-unexportable` decides.
+A directory whose versions are all the agents' cannot be attributed then, nor can such a file in a shared directory. The export refuses it, unless `--prefix` or `--skip-unexportable` decides.
+The first version doubted only paths at the root, and a second tester (a model) got `src/b/private` published after `gc`. The remedy of a conflict also named the other repository's import as the parent.
 
 Not built: a record for each owned path. Tags are the only durable place, and two repositories may interleave thousands of files. Stores of earlier releases would still need the evidence above.
 
 Cost: in a tree with several repositories, an export reads the other repositories' import changes, and lists the tree to compute its digest.
 
-Still open: a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
+Still open: a directory that only another repository has takes agents' earlier files there with it, and the export only lists it. After `gc`, another repository's lone file that agents edited inside this one's directory counts as theirs.
+And a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
 
 Two related bugs:
 

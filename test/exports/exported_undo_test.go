@@ -31,7 +31,7 @@ func TestImportAcceptsThatUpstreamRevertedARevert(t *testing.T) {
 			f.RunCommand(0, "export . --branch first")
 			f.RunGit(command, "--no-edit", "first")
 			f.RunGit("revert", "--no-edit", "first")
-			f.RequireTreeAfterUndoConflict("source", gittest.ReadTree(t, f.Repository))
+			f.RequireTreeAfterImport("", gittest.ReadTree(t, f.Repository))
 		})
 	}
 }

@@ -135,3 +135,23 @@ func TestKnownIssueExportHasAnAgentsRootFileThatAnotherRepositoryMerged(t *testi
 	paths := f.RunGit("diff", "--name-only", "main", "night")
 	knownissue.ExpectFailure(t, paths == "", "the export omits the library's file", paths)
 }
+
+func TestExportRefusesACollectedDirectoryInsideASharedOne(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"src/app/main": "1"})
+	library := importLibrary(f, tree{"src/lib/private": "1", "lib/main": "1"})
+	f.SaveFiles("agent", tree{"src/lib/private": "2", "src/app/main": "2"})
+	library.CommitEdits(tree{"lib/main": "2"})
+	library.RunCommand(0, "import .")
+	f.CollectHistory()
+	require.Contains(t, f.RunCommand(1, "export . --branch night --prefix src"), "history was collected:\n  src/lib\n")
+	requireExportedPaths(f, "night", " --prefix src/app", "src/app/main")
+}
+
+func TestAdvisedExportOfOneOfTwoRepositoriesMerges(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+	importLibrary(f, tree{"lib/main": "1"})
+	f.SaveFiles("agent", tree{"app/main": "agent"})
+	f.CommitEdits(tree{"app/main": "upstream"})
+	f.RunGit("merge", "--no-edit", "-X", "ours", f.RunAdvisedCommands(f.RequireConflicts("app/main")))
+	f.RequireTreeAfterImport("", tree{"app/main": "upstream", "lib/main": "1"})
+}

@@ -119,3 +119,16 @@ func TestWholeSquashConflictsWithNoLaterEditOrRename(t *testing.T) {
 		"block": "upstream\n" + text + "A\nb\nc\nD\n", "renamed": "agent\n" + created + "upstream\n", "deleted": "2", "binary": "\x003",
 	})
 }
+
+func TestUpstreamChangesLinesWhoseEditAndUndoItHasBothTaken(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"edited": "0\n", "appended": "0\n"})
+	for index, edits := range []tree{{"edited": "1\n", "appended": "0\n1\n"}, {"edited": "2\n", "appended": "0\n"}} {
+		f.SaveFiles("agent", edits)
+		f.RunCommand(0, fmt.Sprint("export . --branch night", index))
+		f.SquashWithoutTrailers(fmt.Sprint("night", index))
+		f.RunCommand(0, "import .")
+	}
+	expected := tree{"edited": "1\n", "appended": "0\nupstream\n"}
+	f.CommitEdits(expected)
+	f.RequireTreeAfterImport("", expected)
+}

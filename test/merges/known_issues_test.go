@@ -25,13 +25,6 @@ func TestKnownIssueImportConflictsAfterAWholeExportAndARevert(t *testing.T) {
 			f.CommitEdits(tree{"log": "0\nexported\nlater\n"})
 			return f
 		},
-		"upstream reverts a merged revert": func(t *testing.T) *gitFixture {
-			f, _ := campaigntest.StartUndoFixture(t, (*gitFixture).MergeBranch)
-			f.RunCommand(0, "export . --branch first")
-			f.MergeBranch("first")
-			f.RunGit("revert", "--no-edit", "first")
-			return f
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, exitCode := startCase(t).RunShell("cutlog import .")

@@ -20,8 +20,9 @@ func parseFile(text string) File {
 
 // visitVersions takes the versions oldest first. The suffix "!" marks a merged one, "*" an exported one, and "^" a parent.
 func visitVersions(history string, visit func(Version)) {
-	for _, text := range slices.Backward(strings.Fields(history)) {
+	for index, text := range slices.Backward(strings.Fields(history)) {
 		version := Version{File: parseFile(strings.TrimRight(text, "!*^")), IsAuthored: !strings.Contains(text, "!")}
+		version.Position = uint64(index)
 		if version.IsParent = strings.Contains(text, "^"); strings.Contains(text, "*") {
 			version.Exports = []uint64{1}
 		}
@@ -89,5 +90,23 @@ func TestUndoSearch(t *testing.T) {
 		if require.Equal(t, test.remainder != "", undo.Exists, name); undo.Exists {
 			require.True(t, parseFile(test.remainder).IsEqual(undo.Remainder), name)
 		}
+	}
+}
+
+func TestUndoSearchIgnoresAChangeThatUpstreamHadAndLost(t *testing.T) {
+	// Both histories begin at position 0. Upstream's last version is the merged one.
+	for name, test := range map[string]struct {
+		store, upstream string
+		isUndone        bool
+	}{
+		"upstream took the change and its undo": {"abc aXc abc", "abc aXc abc aXc", false},
+		"upstream never lost the change":        {"abc aXc abc", "abc aXc aXc", true},
+		"upstream had it only beforehand":       {"ac abc ac abc", "ac ac ac abc ac", true},
+	} {
+		store, upstream := strings.Fields(test.store), strings.Fields(test.upstream)
+		search := NewUndoSearch(parseFile(store[len(store)-1]), parseFile(upstream[len(upstream)-1]), UndoOptions{})
+		visitVersions(test.store, search.Add)
+		visitVersions(test.upstream, search.AddUpstream)
+		require.Equal(t, test.isUndone, search.GetResult().Exists, name)
 	}
 }

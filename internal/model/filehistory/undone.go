@@ -1,6 +1,7 @@
 package filehistory
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -19,8 +20,8 @@ type UndoSearch struct {
 	isClosed map[feature]bool
 	// isNewerAuthored is Version.IsAuthored of the previous version.
 	isNewerAuthored bool
-	// isUndone maps the index of each undone hunk to whether the side had its very lines.
-	isUndone map[int]bool
+	// undone has the features that the side made and undid.
+	undone map[feature]*episode
 }
 
 // UndoOptions are the parameters of NewUndoSearch.
@@ -53,13 +54,18 @@ type episode struct {
 	// isExact means that a version had the change itself, and not another edit of those lines.
 	// isExported means that upstream may have taken a version, and edited it in review.
 	isExact, isExported bool
+	// position is that of the oldest version.
+	position uint64
+	// isLostUpstream means that a version of AddUpstream lacked the feature. isDelivered means that older ones had it, none of them
+	// from before position. isFinal means that no older one matters.
+	isLostUpstream, isDelivered, isFinal bool
 }
 
 // NewUndoSearch takes a side's file before and after the merge.
 func NewUndoSearch(current, merged File, options UndoOptions) *UndoSearch {
 	s := &UndoSearch{
 		current: newOrigin(current), options: options, additions: map[string][]int{}, isPresent: map[string]bool{},
-		held: map[feature]*episode{}, isClosed: map[feature]bool{}, isUndone: map[int]bool{},
+		held: map[feature]*episode{}, isClosed: map[feature]bool{}, undone: map[feature]*episode{},
 	}
 	s.hunks = s.current.listHunks(merged)
 	for _, line := range s.current.lines {
@@ -155,7 +161,7 @@ func (s *UndoSearch) Add(version Version) {
 		if isHeld || !s.isNewerAuthored && !s.options.CountsMergedChanges {
 			s.isClosed[held] = true
 		} else if run.isExact || run.isExported {
-			s.addUndoneHunk(held.hunkIndex, run.isExact)
+			s.undone[held], s.isClosed[held] = run, true
 		}
 	}
 	if version.IsParent {
@@ -168,15 +174,29 @@ func (s *UndoSearch) Add(version Version) {
 			}
 		}
 		if run := s.held[held]; run != nil {
-			run.isExact = run.isExact || compared == sameText
+			run.isExact, run.position = run.isExact || compared == sameText, version.Position
 			run.isExported = run.isExported || compared == editableText && len(version.Exports) > 0
 		}
 	}
 	s.isNewerAuthored = version.IsAuthored
 }
 
-func (s *UndoSearch) addUndoneHunk(index int, isExact bool) {
-	s.isUndone[index] = s.isUndone[index] || isExact
+// AddUpstream takes upstream's next older version, after all of the store's. If upstream has had an undone change since the store
+// made it, and has lost it, then upstream knows both states, and makes the change again by its own decision.
+func (s *UndoSearch) AddUpstream(version Version) {
+	features := s.listFeatures(version.File)
+	for undone, run := range s.undone {
+		if _, isHeld := features[undone]; !isHeld {
+			run.isLostUpstream, run.isFinal = true, run.isFinal || run.isDelivered
+		} else if run.isLostUpstream && !run.isFinal {
+			run.isDelivered, run.isFinal = version.Position >= run.position, version.Position < run.position
+		}
+	}
+}
+
+// NeedsUpstream reports whether an older version of upstream can change the result.
+func (s *UndoSearch) NeedsUpstream() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.undone)), func(run *episode) bool { return !run.isFinal })
 }
 
 // AddGap says that the older versions are unknown. The side has then made each added line that the oldest version has.
@@ -186,7 +206,7 @@ func (s *UndoSearch) AddGap(includesRemovals bool) {
 		target := s.hunks[held.hunkIndex]
 		isRemoval := target.text == "" && (target.start >= 0 || target.start == wholeFileStart && target.mode == 0)
 		if held.kind == addedLine || held.kind == touchedRange && run.isExact && (includesRemovals || !isRemoval) {
-			s.addUndoneHunk(held.hunkIndex, true)
+			s.undone[held] = run
 		}
 	}
 }
@@ -201,11 +221,15 @@ type Undo struct {
 
 // GetResult returns what the versions so far show.
 func (s *UndoSearch) GetResult() (undo Undo) {
+	isUndone := map[int]bool{}
+	for undone, run := range s.undone {
+		if !run.isDelivered {
+			isUndone[undone.hunkIndex], undo.Exists, undo.IsExact = true, true, undo.IsExact || run.isExact
+		}
+	}
 	var kept []hunk
 	for index, listed := range s.hunks {
-		if isExact, isUndone := s.isUndone[index]; isUndone {
-			undo.Exists, undo.IsExact = true, undo.IsExact || isExact
-		} else {
+		if !isUndone[index] {
 			kept = append(kept, listed)
 		}
 	}

@@ -22,6 +22,8 @@ type File struct {
 // Version is a state that one side has had.
 type Version struct {
 	File
+	// Position is the first at which the store had it or, upstream, that of its import.
+	Position uint64
 	// IsAuthored means that the side wrote it itself, and did not merge it from the other side.
 	IsAuthored bool
 	// Exports are the exported positions at which the store had it or, upstream, those whose trailers its commit has.

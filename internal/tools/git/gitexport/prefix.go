@@ -37,14 +37,16 @@ func (r *exportRun) listDifferences(ctx context.Context, oldPosition, newPositio
 	}
 }
 
-// checkUncertainPaths refuses to guess whether a stored path is another repository's. options.Prefix claims it.
+// checkUncertainPaths refuses to guess whether a stored path is another repository's. options.Prefix claims the one that it lies in.
 func (r *exportRun) checkUncertainPaths(ctx context.Context) error {
-	var paths []string
+	var paths, omitted []string
 	for _, path := range slices.Sorted(maps.Keys(r.foreignPaths)) {
-		if r.foreignPaths[path] {
-			continue
-		} else if r.options.Prefix != "" {
+		if !r.foreignPaths[path] && r.options.Prefix != "" && change.HasPrefix(r.options.Prefix+"/file", path) {
 			delete(r.foreignPaths, path)
+			continue
+		} else if !change.HasPrefix(path, r.options.Prefix) {
+			continue
+		} else if omitted = append(omitted, path); r.foreignPaths[path] {
 			continue
 		}
 		err := pathkind.Check(ctx, r.store.NewSnapshot(r.options.Position), path, pathkind.File)
@@ -53,6 +55,9 @@ func (r *exportRun) checkUncertainPaths(ctx context.Context) error {
 		} else if !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
+	}
+	if len(omitted) > 0 {
+		r.addWarning("left out %d paths of other repositories, with the agents' work there:%s", len(omitted), pathset.FormatList(omitted))
 	}
 	if len(paths) == 0 || r.options.SkipUnexportable {
 		return nil

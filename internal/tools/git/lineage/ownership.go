@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -156,9 +157,9 @@ func (s ownershipSearch) addChanges(ctx context.Context, record protocol.ImportR
 }
 
 // addTree adds the files at position whose versions one of foreign may have saved. Agents may have edited every file of a repository,
-// so any other path at the top of the tree is uncertain.
+// so any other directory is uncertain, and so is a file at the root or beside such a file.
 func (s ownershipSearch) addTree(ctx context.Context, foreign []protocol.ImportRecord, position uint64) error {
-	isImported := map[uint64]bool{}
+	isImported, isShared, otherFiles := map[uint64]bool{}, map[string]bool{".": true}, []string{}
 	for entry, err := range s.store.NewSnapshot(position).ListFiles(ctx, "") {
 		if err != nil {
 			return err
@@ -167,8 +168,17 @@ func (s ownershipSearch) addTree(ctx context.Context, foreign []protocol.ImportR
 			index := slices.IndexFunc(foreign, func(record protocol.ImportRecord) bool { return record.Position >= entry.Version })
 			isImported[entry.Version] = index >= 0 && s.findStart(foreign[index]) < entry.Version
 		}
-		if path := s.getTopmostPath(entry.Path); isImported[entry.Version] || !strings.Contains(path, "/") {
-			s.paths[path] = s.paths[path] || isImported[entry.Version]
+		if topmost := s.getTopmostPath(entry.Path); isImported[entry.Version] {
+			s.paths[topmost], isShared[path.Dir(topmost)] = true, true
+		} else if _, isListed := s.paths[topmost]; topmost != entry.Path && !isListed {
+			s.paths[topmost] = false
+		} else if !isListed {
+			otherFiles = append(otherFiles, topmost)
+		}
+	}
+	for _, file := range otherFiles {
+		if _, isListed := s.paths[file]; isShared[path.Dir(file)] && !isListed {
+			s.paths[file] = false
 		}
 	}
 	return nil

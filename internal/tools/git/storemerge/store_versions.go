@@ -31,8 +31,6 @@ type step struct {
 	filehistory.Version
 	entry client.Entry
 	blob  gitrepo.File
-	// position is the first one at which the store is known to have had it.
-	position uint64
 	// isUnverified means that it may be of another history, so it never changes the merge base.
 	isUnverified bool
 }
@@ -119,7 +117,7 @@ func (l *versionLister) lookUp(ctx context.Context, tree sample, paths []string)
 			found = steps[path]
 		}
 	}
-	found.position, found.IsAuthored, found.isUnverified = tree.position, true, tree.isUnverified
+	found.Position, found.IsAuthored, found.isUnverified = tree.position, true, tree.isUnverified
 	return found, err
 }
 
@@ -136,7 +134,8 @@ func (l *versionLister) parseEdits(published *client.PublishedChange, path strin
 	l.editsMutex.Lock()
 	defer l.editsMutex.Unlock()
 	for _, operation := range operations {
-		edit := pathEdit{step{entry: pathedit.GetResult(published, operation), position: published.Position}, 0}
+		edit := pathEdit{step{entry: pathedit.GetResult(published, operation)}, 0}
+		edit.Position = published.Position
 		if operation.BaseSequence == 0 {
 			edit.previous = operation.BaseVersion
 		}
@@ -156,9 +155,9 @@ func (l *versionLister) parseEdits(published *client.PublishedChange, path strin
 func (l *versionLister) findCachedEdit(path string, floor, last uint64) (found pathEdit) {
 	l.editsMutex.Lock()
 	defer l.editsMutex.Unlock()
-	found.position = floor
+	found.Position = floor
 	for _, edit := range l.cachedEdits[path] {
-		if found.position < edit.position && edit.position <= last {
+		if found.Position < edit.Position && edit.Position <= last {
 			found = edit
 		}
 	}
@@ -170,7 +169,7 @@ func (l *versionLister) streamEdits(ctx context.Context, path string, floor, las
 	return func(yield func(pathEdit, error) bool) {
 		for last > floor {
 			cached := l.findCachedEdit(path, floor, last)
-			if filter := (client.HistoryFilter{From: cached.position + 1, To: last, Path: path, NewestFirst: true}); filter.From <= last {
+			if filter := (client.HistoryFilter{From: cached.Position + 1, To: last, Path: path, NewestFirst: true}); filter.From <= last {
 				for published, err := range l.merger.store.ListHistory(ctx, filter) {
 					if err != nil {
 						yield(pathEdit{}, err)
@@ -180,10 +179,10 @@ func (l *versionLister) streamEdits(ctx context.Context, path string, floor, las
 					}
 				}
 			}
-			if cached.position == floor || !yield(cached, nil) {
+			if cached.Position == floor || !yield(cached, nil) {
 				return
 			}
-			last = cmp.Or(cached.previous, cached.position-1)
+			last = cmp.Or(cached.previous, cached.Position-1)
 		}
 	}
 }
@@ -203,14 +202,14 @@ func (l *versionLister) listEdits(ctx context.Context, paths []string) (edits []
 			if err != nil {
 				return nil, 0, err
 			} else if versionCount++; versionCount > maxFileVersions || byteCount > maxFileHistoryBytes {
-				floor = edit.position
+				floor = edit.Position
 				break
 			}
 			edits, byteCount = append(edits, edit.step), byteCount+edit.entry.Size
 		}
 	}
-	edits = slices.DeleteFunc(edits, func(edit step) bool { return edit.position <= floor })
-	slices.SortStableFunc(edits, func(left, right step) int { return cmp.Compare(left.position, right.position) })
+	edits = slices.DeleteFunc(edits, func(edit step) bool { return edit.Position <= floor })
+	slices.SortStableFunc(edits, func(left, right step) int { return cmp.Compare(left.Position, right.Position) })
 	return edits, floor, nil
 }
 
@@ -230,7 +229,7 @@ func (l *versionLister) listSteps(ctx context.Context, paths []string) (steps []
 		if first := slices.IndexFunc(paths, func(path string) bool { return existing[path].Version != 0 }); first >= 0 {
 			edit.entry = existing[paths[first]]
 		}
-		if index+1 == len(edits) || edits[index+1].position > edit.position {
+		if index+1 == len(edits) || edits[index+1].Position > edit.Position {
 			steps = append(steps, edit)
 		}
 	}
@@ -243,22 +242,22 @@ func (l *versionLister) listSteps(ctx context.Context, paths []string) (steps []
 		}
 		// The store has had a sampled version since its own position, so the samples in between need no lookup.
 		if last := len(steps) - 1; index > 0 && steps[last].entry.Version != 0 && steps[last].entry.Version <= tree.position {
-			steps[last].position = tree.position
+			steps[last].Position = tree.position
 			continue
 		}
 		var found step
 		found, err = l.lookUp(ctx, tree, paths)
 		if last := len(steps) - 1; index > 0 && found.entry == steps[last].entry && found.blob == steps[last].blob {
-			steps[last].position = tree.position
+			steps[last].Position = tree.position
 		} else {
 			steps = append(steps, found)
 		}
 	}
 	end := l.snapshot.Position() + 1
 	for index := range steps {
-		first, _ := slices.BinarySearch(l.recentExports, steps[index].position)
+		first, _ := slices.BinarySearch(l.recentExports, steps[index].Position)
 		last, _ := slices.BinarySearch(l.recentExports, end)
-		steps[index].Exports, end = l.recentExports[first:last], steps[index].position
+		steps[index].Exports, end = l.recentExports[first:last], steps[index].Position
 	}
 	if err != nil || floor == 0 || len(steps) == 1 {
 		return steps, floor, err
@@ -272,7 +271,7 @@ func (l *versionLister) insertParents(ctx context.Context, steps []step, firstSa
 	extended := slices.Clone(steps[:firstSample])
 	for _, sampled := range steps[firstSample:] {
 		extended = append(extended, sampled)
-		if parent := l.findImportAt(sampled.position); parent.commit != "" {
+		if parent := l.findImportAt(sampled.Position); parent.commit != "" {
 			found, err := l.lookUp(ctx, sample{position: parent.position, commit: parent.commit}, paths)
 			if err != nil {
 				return steps, err
@@ -291,7 +290,7 @@ func (l *versionLister) isRewrittenWithoutChange(ctx context.Context, stored git
 	parent := l.findImportAt(position - 1)
 	isImport := func(attempt lineage.Attempt) bool { return attempt.Commit != "" && attempt.ContainsChange(position) }
 	isLater := func(older step) bool {
-		return !older.IsParent && older.position > parent.position && older.position < position
+		return !older.IsParent && older.Position > parent.position && older.Position < position
 	}
 	if position == 0 || position > l.retention.Oldest || parent.commit == "" ||
 		slices.ContainsFunc(l.lineage.Attempts, isImport) || slices.ContainsFunc(steps, isLater) {

@@ -44,7 +44,9 @@ func (b *Bases) loadUpstreamHistory(ctx context.Context) (*upstreamHistory, erro
 		quoted := b.upstreamExports[commit]
 		mergesExport := len(parents[commit]) > 1 && isMerged[parents[commit][1]]
 		commits = append(commits, commit)
-		history.versions = append(history.versions, filehistory.Version{IsAuthored: len(quoted) == 0 && !mergesExport, Exports: quoted})
+		history.versions = append(history.versions, filehistory.Version{
+			Position: lineage.UnboundedPosition, IsAuthored: len(quoted) == 0 && !mergesExport, Exports: quoted,
+		})
 		index := slices.IndexFunc(parents[commit], func(parent string) bool { return parents[parent] != nil || parent == lastImport.commit })
 		if index < 0 {
 			break
@@ -53,6 +55,7 @@ func (b *Bases) loadUpstreamHistory(ctx context.Context) (*upstreamHistory, erro
 	}
 	slices.Reverse(commits)
 	slices.Reverse(history.versions)
+	history.versions[0].Position = lastImport.position
 	if history.trees, err = m.GetTrees(ctx, commits...); err != nil || len(commits) == 1 {
 		return history, err
 	}
