@@ -114,7 +114,7 @@ func (s *S3) convertError(operation, key string, err error) error {
 	case response.Code == minio.NoSuchKey && operation == "read":
 		err = fs.ErrNotExist
 	case response.Code == minio.NoSuchBucket:
-		err = fmt.Errorf("the bucket %s does not exist; create it first", s.bucket)
+		err = fmt.Errorf("the bucket %s %w", s.bucket, ErrNoBucket)
 	case response.StatusCode == http.StatusPreconditionFailed:
 		err = fs.ErrExist
 	case response.StatusCode == http.StatusRequestedRangeNotSatisfiable:

@@ -2,7 +2,6 @@ package checkpoints
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
@@ -30,12 +29,12 @@ func (a *Archiver) PollRebuild(requestedGoal uint64) *protocol.Progress {
 }
 
 // runIdentityStep is runStep for a task that finds out whether the archive is this cluster's.
-// If it is not, the state has that damage before the failure is reported.
+// If it is not, or its storage is lost, the state has that damage before the failure is reported.
 func (a *Archiver) runIdentityStep(step string, run func(context.Context, archive.Store) error, next func()) {
 	a.step = step
 	finish := a.makeStepCallback(next)
 	a.checkpoints.startTask(run, func(err error) {
-		if !a.isCurrent() || !errors.Is(err, archive.ErrEmptied) && !errors.Is(err, archive.ErrForeign) {
+		if !a.isCurrent() || !archive.IsStorageLoss(err) {
 			finish(err)
 			return
 		}

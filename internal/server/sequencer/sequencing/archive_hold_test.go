@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -8,10 +9,12 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/bucket"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/testutil/archivetest"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func (h *harness) acceptArchiveLoss() error {
@@ -57,6 +60,49 @@ func TestEmptiedArchiveHoldsTrimmingUntilItReturns(t *testing.T) {
 		require.Zero(t, h.waitForLeader().env.State.Damage)
 		require.EqualValues(t, 5, h.readMarker().Head.Position)
 	}
+}
+
+func (h *harness) failArchiveRequests(err error) {
+	h.bucket.FailureError = err
+	h.bucket.SetFaults(func(buckettest.Operation, string) buckettest.Fault { return buckettest.Fail })
+}
+
+func TestLostStorageHoldsTrimmingUntilItReturns(t *testing.T) {
+	for _, failure := range []error{bucket.ErrNoBucket, syscall.ESTALE, syscall.EIO, syscall.ENOTDIR} {
+		for _, isAttemptRunning := range []bool{false, true} {
+			h := newArchiveHarness(t, 1, controller.Limits{})
+			h.backUp(3)
+			h.requestCut(1, 5)
+			if isAttemptRunning { // which does not repeat the identity check
+				h.stallJobs(protocol.SlotJob)
+				h.advanceTime(2 * controller.DefaultCheckpointInterval)
+			}
+			h.failArchiveRequests(failure)
+			h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
+				result.IsDone, result.Failure = false, failure.Error()
+			}
+			h.advanceTime(controller.DefaultCheckpointInterval + 5*time.Second)
+			require.True(t, h.isTrimmingHeld(), "%v, isAttemptRunning=%v", failure, isAttemptRunning)
+			require.Contains(t, h.listProblems(), failure.Error()+"; nothing is trimmed")
+
+			h.editResult = nil
+			h.bucket.SetFaults(nil)
+			h.advanceTime(time.Minute)
+			require.Zero(t, h.waitForLeader().env.State.Damage)
+			require.EqualValues(t, 5, h.readMarker().Head.Position)
+		}
+	}
+}
+
+func TestKnownIssueLongOutageDoesNotHoldTrimming(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.backUp(3)
+	h.failArchiveRequests(buckettest.ErrInjected)
+	h.requestCut(1, 5)
+	h.advanceTime(2 * controller.DefaultCheckpointInterval)
+	require.False(t, h.isTrimmingHeld(), "a short outage is no damage")
+	h.advanceTime(10 * time.Minute)
+	knownissue.ExpectFailure(t, h.isTrimmingHeld(), "nodes keep their copies after the archive was unreadable for 10 minutes", h.listProblems())
 }
 
 func TestRebuildCommandClaimsAnEmptyArchiveOnlyOnce(t *testing.T) {
