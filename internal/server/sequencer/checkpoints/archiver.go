@@ -95,6 +95,7 @@ func (a *Archiver) tick() {
 	}
 	a.advanceAttempt()
 	a.detectStall()
+	a.checkClaim()
 	switch {
 	case a.marked.Number == 0:
 	case a.State.Damage.IsCopyPending:

@@ -3,6 +3,7 @@ package checkpoints
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
@@ -22,15 +23,13 @@ type archiveCheck struct {
 	// base is the first intact candidate, if the marker's own checkpoint is damaged.
 	base  *checkpoint.Checkpoint
 	files []checkpoint.File
-	// lacksClaim means that the archive was emptied, deleted, unmounted or replaced.
+	// lacksClaim means that the archive was emptied, unmounted or replaced.
 	lacksClaim bool
 }
 
 func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error {
 	inventory, err := store.OmitReferences().TakeInventory(ctx, c.suspects)
-	if archive.IsStorageLoss(err) { // it may affect only one object
-		return cmp.Or(c.checkClaim(ctx, store), err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	var addFile func(checkpoint.File)
@@ -40,19 +39,14 @@ func (c *archiveCheck) runCheck(ctx context.Context, store archive.Store) error 
 	loss, err := inventory.FindLoss(ctx, addFile, c.marker.ListProtected()...)
 	if err == nil && loss.Description != "" {
 		if err = c.locateLoss(ctx, inventory, addFile); err == nil {
-			err = c.checkClaim(ctx, store) // no rebuild may start in an unmounted directory
+			err = store.CheckHistory(ctx, c.historyID) // no rebuild may start in an unmounted directory
+			c.lacksClaim = archive.IsLoss(err) || errors.Is(err, archive.ErrForeign)
 		}
 	}
 	slices.SortFunc(c.files, func(a, b checkpoint.File) int {
 		return cmp.Or(cmp.Compare(a.Attempt, b.Attempt), cmp.Compare(a.Nonce, b.Nonce), cmp.Compare(a.Offset, b.Offset))
 	})
 	c.files, c.damage.CorruptFiles = slices.Compact(c.files), inventory.ListCorruptFiles()
-	return err
-}
-
-func (c *archiveCheck) checkClaim(ctx context.Context, store archive.Store) error {
-	err := store.CheckHistory(ctx, c.historyID)
-	c.lacksClaim = archive.IsLoss(err) || archive.IsStorageLoss(err)
 	return err
 }
 

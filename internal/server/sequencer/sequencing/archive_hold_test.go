@@ -73,14 +73,11 @@ func TestLostStorageHoldsTrimmingUntilItReturns(t *testing.T) {
 			h := newArchiveHarness(t, 1, controller.Limits{})
 			h.backUp(3)
 			h.requestCut(1, 5)
-			if isAttemptRunning { // which does not repeat the identity check
+			if isAttemptRunning {
 				h.stallJobs(protocol.SlotJob)
 				h.advanceTime(2 * controller.DefaultCheckpointInterval)
 			}
 			h.failArchiveRequests(failure)
-			h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
-				result.IsDone, result.Failure = false, failure.Error()
-			}
 			h.advanceTime(controller.DefaultCheckpointInterval + 5*time.Second)
 			require.True(t, h.isTrimmingHeld(), "%v, isAttemptRunning=%v", failure, isAttemptRunning)
 			require.Contains(t, h.listProblems(), failure.Error()+"; nothing is trimmed")
@@ -94,6 +91,24 @@ func TestLostStorageHoldsTrimmingUntilItReturns(t *testing.T) {
 	}
 }
 
+func TestLossDuringAFailingAttemptHoldsTrimming(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.backUp(3)
+	h.editResult = func(_ cluster.NodeID, result *protocol.ArchiveResult) {
+		if result.Kind == protocol.SlotJob {
+			result.IsDone, result.Failure = false, "no space left on device"
+		}
+	}
+	h.requestCut(1, 5)
+	h.advanceTime(2 * time.Minute)
+	require.Contains(t, h.listProblems(), "no space left on device")
+	require.False(t, h.isTrimmingHeld())
+
+	h.bucket = new(buckettest.Memory)
+	h.advanceTime(10 * time.Second)
+	require.True(t, h.isTrimmingHeld())
+}
+
 func TestKnownIssueLongOutageDoesNotHoldTrimming(t *testing.T) {
 	h := newArchiveHarness(t, 1, controller.Limits{})
 	h.backUp(3)
@@ -102,7 +117,7 @@ func TestKnownIssueLongOutageDoesNotHoldTrimming(t *testing.T) {
 	h.advanceTime(2 * controller.DefaultCheckpointInterval)
 	require.False(t, h.isTrimmingHeld(), "a short outage is no damage")
 	h.advanceTime(10 * time.Minute)
-	knownissue.ExpectFailure(t, h.isTrimmingHeld(), "nodes keep their copies after the archive was unreadable for 10 minutes", h.listProblems())
+	knownissue.ExpectFailure(t, h.isTrimmingHeld(), "an archive that is unreadable for 10 minutes holds trimming", h.listProblems())
 }
 
 func TestRebuildCommandClaimsAnEmptyArchiveOnlyOnce(t *testing.T) {
