@@ -16,7 +16,8 @@ A voter that is bootstrapped by mistake after the group has formed would replay 
 which is only entry 1, and copies the group's. An ID without a digest counts as another state, so this also protects the histories of earlier releases.
 
 The tester's script passed with this fix alone. Since [hosts record the archive](cluster-files-did-not-follow-the-view.md), its plain bootstrap is refused earlier, by that archive's owner.
-The script then failed to delete a data directory that did not exist. A bootstrap now creates its directories first, so an unusable one also fails before the copy.
+The script then failed to delete a data directory that did not exist. A bootstrap now creates that directory first, so an unusable one also fails before the copy.
+Creating the nodes' directories first too failed `TestUnusableServicesAreRefusedBeforeAnythingDependsOnThem`, which requires that a refused bootstrap leaves none.
 
 **Rejected.** A digest in every Raft message would also separate voters that were each overridden while they could not reach the other.
 That case needs two overrides and a partition, and the field would be on the path of every cut.
