@@ -13,7 +13,7 @@ An import's result may become a conflict only where the facts do not decide the 
 | Agents' revert of a whole squash without trailers became a conflict. 11 tests now pass `--on-conflict store`, two list one more path, and two tests of `merge=union` keep the trailers instead. | Against the rule, and the product fails the former assertions. No work is lost. |
 | `TestImportAcceptsThatUpstreamRevertedARevert` expects a conflict. | The same. Upstream has merged the export with the revert, so ancestry decides. Since fixed: the test expects no conflict again. |
 
-The last two follow from [the import's own rule](import-evidence.md), which makes a conflict of every change that a side made and undid. `TestKnownIssueImportConflictsAfterAWholeExportAndARevert` runs both. No fix was tried.
+The last two came from [the import's own rule](import-evidence.md), which makes a conflict of every change that a side made and undid. `TestKnownIssueImportConflictsAfterAWholeExportAndARevert` runs the squash, for which no fix was tried.
 
 ## Accepted: the git tests
 
@@ -25,7 +25,7 @@ The last two follow from [the import's own rule](import-evidence.md), which make
 | `TestImportKeepsADeletionThatPrecedesAnotherRepositorysImport` adds other content. | A new upstream file that equals one which agents created and deleted now conflicts, unless it is empty. It may be a renamed patch, but an unrelated file gets the conflict too. |
 | `--skip-unexportable` (six tests) | Half also assert the new refusal. That refusal names no command, so `TestExportNeverLacksAFileThatDoesNotDecode` reverts by hand. |
 | One more commit in an export; a rename's deletion is saved with its put | The scenarios stay, and assert the new rules. |
-| The model's workload and oracle | It adds a seed, shallow clones, a second repository, relands and edits in review. A line is contested only until the next import. One exemption is new: an added line that the last import already had. |
+| The model's workload and oracle | It adds a seed, shallow clones, a second repository, relands and edits in review. A line is contested only until the next import. Two exemptions are new: an added line that the last import already had, and a line that agents' revert has put into two files, which cannot be traced. |
 
 ## Accepted: the others
 
