@@ -81,13 +81,13 @@ func TestRevertNeitherMergesNorRestoresAnUndecodableVersion(t *testing.T) {
 	f := startFixture(t)
 	agent := f.openAgent(f.uncached, "correct")
 	f.putFile(agent, "z", []byte("repaired"), f.saveFalseCopy("z", f.putFile(agent, "z", []byte("first"), 0)))
-	for commandLine, expected := range map[string]string{"revert 2": "unmergeable", "revert 3 --force": "unsavable"} {
+	expectedReasons := map[string]string{"revert 2": "unreadable", "revert 2 --force": "unreadable", "revert 3 --force": "unsavable"}
+	for commandLine, expected := range expectedReasons {
 		result := f.Invoke(testcluster.Invocation{Arguments: strings.Fields(commandLine + " --json")})
 		require.Equal(t, 3, result.ExitCode, result.Stderr)
 		require.Contains(t, result.Stdout, expected)
 	}
-	f.Run("revert", "2", "--force")
-	f.requireContent(f.uncached, "z", []byte("first"))
+	f.requireContent(f.uncached, "z", []byte("repaired"))
 }
 
 func TestMCPPutRepairsAnUndecodableFile(t *testing.T) {
@@ -117,17 +117,24 @@ func TestSyncKeepsALocalEditWhoseBaseAndRuleFilesDoNotDecode(t *testing.T) {
 	}
 	version := f.putFile(agent, "source/z", []byte(originalText), 0)
 	f.Run("checkout", directory, "--prefix", "source")
-	f.saveFalseCopy(".gitattributes", 0)
-	f.saveFalseCopy(".gitignore", 0)
+	attributesVersion := f.saveFalseCopy(".gitattributes", 0)
+	ignoreVersion := f.saveFalseCopy(".gitignore", 0)
 	version = f.saveFalseCopy("source/z", version)
 	failed := runSync()
+	require.Equal(t, 1, failed.ExitCode)
+	require.Contains(t, failed.Stderr, `read the rules of ".gitattributes"`)
+	require.Contains(t, failed.Stderr, `read the rules of ".gitignore"`)
+
+	f.putFile(agent, ".gitattributes", []byte("# repaired\n"), attributesVersion)
+	f.putFile(agent, ".gitignore", []byte("# repaired\n"), ignoreVersion)
+	failed = runSync()
 	require.Equal(t, 1, failed.ExitCode)
 	require.Contains(t, failed.Stderr, "files that do not decode were not written (1)")
 
 	gittest.WriteFile(t, directory, "source/z", originalText+"local\n")
 	f.putFile(agent, "source/z", []byte("remote\n"+originalText), version)
 	result := runSync()
-	require.Contains(t, result.Stdout, "at position 5")
+	require.Contains(t, result.Stdout, "at position 7")
 	require.Contains(t, result.Stderr, "conflict")
 	local, err := os.ReadFile(filepath.Join(directory, "source/z"))
 	require.NoError(t, err)

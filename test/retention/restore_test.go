@@ -216,5 +216,7 @@ func TestUnusableServicesAreRefusedBeforeAnythingDependsOnThem(t *testing.T) {
 
 	directory := t.TempDir()
 	requireFailure(t, runFailingDev(t, directory, "--archive", usableURL), "belongs to another cluster")
-	require.NoDirExists(t, filepath.Join(directory, "sequencer-1"))
+	stateFiles, err := filepath.Glob(filepath.Join(directory, "sequencer-*", "*"))
+	require.NoError(t, err)
+	require.Empty(t, stateFiles)
 }
