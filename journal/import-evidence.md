@@ -44,7 +44,8 @@ These were silent, and are conflicts now: agents' revert of a squash without tra
 a resolution in git that keeps an earlier text of the agents; and the first upstream change of a file after `redact`, or after `gc` removed its revert. `--on-conflict store` gives the former result for the first.
 
 The model passed 204 seeds but for two, which showed an advised export that could not be merged and a fault of its own oracle. 304 of 1,240 imports conflicted, and 252 of git's merges: 4.2 points more.
-That run preceded the rule on changes that upstream has had. It imitates a restore by changing an export's history hash.
+That run preceded the rule on changes that upstream has had. With it, seeds 6 to 95 had 113 conflicts in 514 imports against git's 96, and lost nothing.
+Seed 8 fails: an interrupted import that is resumed from a shallower clone has less evidence, so the advised command conflicts, and needs `--on-conflict` too. The model imitates a restore by changing an export's history hash.
 
 Dry runs on 4 shared cores, two or three of each:
 
@@ -57,7 +58,7 @@ Dry runs on 4 shared cores, two or three of each:
 | 3,000 files that both sides changed, agents in one change | 3.0 to 3.2 s | 6.8 to 8.9 s |
 
 Each changed file costs a request for its history. The last case first took 11 s and grew with the square of the change, which each file read again; large changes are now cached.
-The prototype's code was 279 lines shorter than before. This is 1,090 lines longer (560 in internal/tools/git, and 530 in `filehistory`), with the ownership of paths and the export's fixes: samples, parents, earlier names and bounds are what the prototype lacked.
+The prototype's code was 279 lines shorter than before. This is about 1,170 lines longer (610 in internal/tools/git, and 560 in `filehistory`), with the ownership of paths and the export's fixes: samples, parents, earlier names and bounds are what the prototype lacked.
 
 ## What stays open
 
