@@ -94,6 +94,18 @@ func TestBackupFailsUntilAnObjectWithoutACopyIsPutBack(t *testing.T) {
 	f.WaitUntilHealthy()
 }
 
+// The stopped log server may have the record, so the rebuild must fail, and give nothing up.
+func TestRebuildFailsWhileALogServerIsDown(t *testing.T) {
+	t.Parallel()
+	f, lost, data := loseOnlyCopy(t)
+	f.GetNode("logserver-1").Kill()
+	require.Contains(t, f.runFailingCommand("backup", "--timeout", "2m"), "`cutlog cluster accept-data-loss archive`")
+
+	require.NoError(t, os.WriteFile(lost, data, 0o600))
+	f.backUp()
+	require.NotEmpty(t, f.Run("cat", "lost"))
+}
+
 // The indexers start from the checkpoint, so they have no row that the rebuild needs.
 func TestRebuildReplaysTheRowsThatNoIndexerHas(t *testing.T) {
 	t.Parallel()

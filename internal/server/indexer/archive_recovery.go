@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/protocol/block"
@@ -16,6 +19,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/archive"
 	"github.com/civet-labs/cutlog/internal/server/indexer/slotstore"
 )
+
+// rebuildOutageTimeout limits a rebuild's wait for log servers that are down, because no other checkpoint commits meanwhile.
+const rebuildOutageTimeout = 2 * time.Second
 
 // slotJobSource gives a slot job the rows and the content that the store lacks, from whichever node or object has them.
 type slotJobSource struct {
@@ -64,8 +70,7 @@ func (s slotJobSource) replayRows(ctx context.Context, after change.Head) (rows 
 
 // fetchContent implements slotstore.FetchFunc.
 func (s slotJobSource) fetchContent(ctx context.Context, puts []change.Entry) ([]content.Part, error) {
-	ctx = logquery.WithEveryReplica(ctx)
-	parts, err := s.puller.FetchForArchive(ctx, puts, nil)
+	parts, err := s.fetchFromLogs(ctx, puts, nil)
 	if err == nil || !s.job.IsRebuild && !isAbsentFromLogs(err) {
 		return parts, err
 	}
@@ -78,6 +83,21 @@ func (s slotJobSource) fetchContent(ctx context.Context, puts []change.Entry) ([
 	return parts, nil
 }
 
+// fetchFromLogs asks every replica. The error of an outage is not isAbsentFromLogs, because a server that is down may have the record.
+func (s slotJobSource) fetchFromLogs(ctx context.Context, puts []change.Entry, losses cluster.AcceptedLosses) ([]content.Part, error) {
+	ctx, cancel := context.WithCancelCause(logquery.WithEveryReplica(ctx))
+	defer cancel(nil)
+	if s.job.IsRebuild {
+		getOutageStart := sync.OnceValue(time.Now)
+		ctx = transport.WithOutageHandler(ctx, func() {
+			if time.Since(getOutageStart()) >= rebuildOutageTimeout {
+				cancel(errShardUnavailable)
+			}
+		})
+	}
+	return s.puller.FetchForArchive(ctx, puts, losses)
+}
+
 func isAbsentFromLogs(err error) bool {
 	return errors.Is(err, logquery.ErrTrimmed) || errors.Is(err, logquery.ErrNoCopy)
 }
@@ -88,7 +108,7 @@ func (s slotJobSource) recoverPart(ctx context.Context, put change.Entry) (conte
 	if stored != nil {
 		return *stored, nil
 	}
-	parts, err := s.puller.FetchForArchive(ctx, []change.Entry{put}, s.job.AcceptedLosses)
+	parts, err := s.fetchFromLogs(ctx, []change.Entry{put}, s.job.AcceptedLosses)
 	if isAbsentFromLogs(err) && storedErr == nil && s.job.Retention.Redactions.Contains(put.Path, put.Version) {
 		return content.Part{Encoding: change.EncodingRedacted}, nil
 	}
