@@ -11,6 +11,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 // replaceIndexer stops the first indexer until a spare has taken its duty.
@@ -71,6 +72,18 @@ func TestIndexerStaysWhileNoLogServerHoldsItsShard(t *testing.T) {
 	require.Contains(t, h.listProblems(), "waits for a log server of shard 1 to hold all its records")
 	h.heartbeats[serverA].Health.UnderReplicatedSegments = 0
 	h.waitUntil("the indexer is removed", func() bool { return h.isRemoved(indexerID) })
+}
+
+func TestKnownIssueAcceptedLossWithoutAnArchiveBlocksIndexerRemovals(t *testing.T) {
+	h := newHarness(t, 1)
+	h.addIndexers(2, 2)
+	for _, server := range h.getFirstShard() {
+		h.heartbeats[server].Health.UnderReplicatedSegments = 1
+	}
+	h.advanceTime(5 * time.Second)
+	require.NoError(t, h.submit((*Machine).AcceptDataLoss, protocol.ControlRequest{Name: "1"}))
+	knownissue.ExpectFailure(t, h.replaceIndexer(), "an operator's consent ends the wait for the shard", h.listProblems())
+	require.Contains(t, h.listProblems(), "waits for a log server of shard 1 to hold all its records")
 }
 
 func TestFullIndexerIsNotReplacedDuringAHold(t *testing.T) {
