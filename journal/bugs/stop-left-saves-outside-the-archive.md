@@ -11,12 +11,16 @@ A host does not know whether the whole cluster is stopping, so every host does t
 
 When three hosts stopped at once, the first two to see the checkpoint took the leader away, and the third waited 5 s and warned. So `serve` now waits three polls longer.
 
+**Incomplete at first.** A second tester (a model) killed both indexers, got a save acknowledged, and stopped the cluster. The save had no position, so the head was archived and nothing warned.
+The stop now also warns if no resolver or no aggregator responds, or if segments wait for their log servers.
+
 **Rejected.** Requesting a backup needs no new call, but only 100 backups are kept, so restarts would displace confirmed ones.
 A checkpoint in the leader's own shutdown comes too late, because the indexers stop at the same time.
 
 **Cost.** One call in an unchanged cluster, and otherwise one checkpoint, during which the nodes still serve. The wait ends after 5 s, after 1 s without a leader,
 and at once while checkpoints fail. The last hosts of a cluster that is stopped in turn have no leader, so they warn even if the archive is complete.
 
-**Limits.** Saves that are applied after the signal may miss the checkpoint. `serve --node` requests none.
+**Limits.** Saves that are applied after the signal may miss the checkpoint, without a warning. So may an acknowledged save whose cut is late for a cause that the leader has not noticed yet.
+A proof needs the tails of all open segments from the log servers, and was not tried. `serve --node` requests none.
 
-**Tests.** `TestFlushArchivesTheHeadAndIsNoBackup`, `TestStopArchivesTheLastSavesOrWarns`.
+**Tests.** `TestFlushArchivesTheHeadAndIsNoBackup`, `TestFlushFailsWhileCutsAreStalled`, `TestStopArchivesTheLastSavesOrWarns`.
