@@ -45,3 +45,15 @@ The last two came from [the import's own rule](import-evidence.md), which makes 
 | A move of a deleted file conflicts, so one test's new file has other content. | The old test asserted the bug. |
 | Notes replace patches without a base; quoting, wording and the cluster version; a private cache; no progress lines | The assertions are as exact as before. |
 | Two exceptions and a restart left test/promises; one verdict must survive a restore; tests of hosts, mounts and addresses were extended; `TestTutorial` moved. | As strict, or stricter. |
+
+## Changed after that reading
+
+A model that wrote neither the fixes nor the tests made these changes, after a full run of CI had failed on them.
+
+| Test | Change |
+| --- | --- |
+| `TestRevertNeitherMergesNorRestoresAnUndecodableVersion` | A forced revert dropped the later edit of a version that does not decode. The test now requires the refusal, and that the edit stays. |
+| `TestSyncKeepsALocalEditWhoseBaseAndRuleFilesDoNotDecode` | It first requires the new error for both rule files, and repairs them. Its former assertions follow. |
+
+Two testers' scripts for earlier bugs stop at a refusal that they did not expect. Both show no bug once they accept it.
+One imports a squash without trailers after agents deleted its file, which now exits with 3. The other exports a path of 4,096 bytes, which now needs `--skip-unexportable`.

@@ -216,7 +216,5 @@ func TestUnusableServicesAreRefusedBeforeAnythingDependsOnThem(t *testing.T) {
 
 	directory := t.TempDir()
 	requireFailure(t, runFailingDev(t, directory, "--archive", usableURL), "belongs to another cluster")
-	stateFiles, err := filepath.Glob(filepath.Join(directory, "sequencer-*", "*"))
-	require.NoError(t, err)
-	require.Empty(t, stateFiles)
+	require.NoDirExists(t, filepath.Join(directory, "sequencer-1"))
 }
