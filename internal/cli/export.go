@@ -24,6 +24,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.PositionsPerCommit, "every", 0, "also commit at each multiple of `count` positions")
 	command.Flags().BoolVar(&options.PerChange, "per-change", false, "commit each applied change, with its agent and its message")
 	prefix := command.Flags().String("prefix", "", "export only the changes inside this `directory`, at their full paths")
+	includedPaths := command.Flags().StringArray("include", nil, "export this `path` although it may belong to another repository")
 	command.Flags().BoolVar(&options.AsRoot, "root", false, "start a new branch without the imported commit as its parent")
 	command.Flags().StringVar(&options.Parent, "parent", "", "the `commit` that the tree is based on, if the recorded import is unusable")
 	command.Flags().BoolVar(&options.SkipUnfinishedImport, "skip-unfinished-import", false, "leave out the changes of an unfinished import")
@@ -46,6 +47,13 @@ func newExportCommand() *cobra.Command {
 		defer store.Close()
 		if options.Prefix, err = resolvePath(*prefix); err != nil {
 			return err
+		}
+		for _, argument := range *includedPaths {
+			path, err := resolvePath(argument)
+			if err != nil {
+				return err
+			}
+			options.IncludedPaths = append(options.IncludedPaths, path)
 		}
 		options.Repository, options.Position, options.ConnectionFlags = arguments[0], positions[0], flags.formatConnectionFlags()
 		dialer, err := flags.openTimedDialer()

@@ -15,7 +15,7 @@ Not built: a record for each owned path. Tags are the only durable place, and tw
 
 Cost: in a tree with several repositories, an export reads the other repositories' import changes, and lists the tree to compute its digest.
 
-Still open: a directory that only another repository has takes agents' earlier files there with it, and the export only lists it. After `gc`, another repository's lone file that agents edited inside this one's directory counts as theirs.
+Still open: after `gc`, another repository's lone file that agents edited inside this one's directory counts as theirs.
 And a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
 
 Two related bugs:

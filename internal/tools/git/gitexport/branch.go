@@ -53,9 +53,13 @@ func (r *exportRun) loadLineage(ctx context.Context) error {
 	if r.options.Parent != "" {
 		own, r.lineage.LegacyEnd = []protocol.ImportRecord{{Commit: commit, State: protocol.ImportMixed}}, 0
 	}
-	r.foreignPaths, err = r.lineage.FindForeignPaths(ctx, r.store, foreign, gitrepo.Tree{Repository: r.Repository, ID: commit})
+	ownTree := gitrepo.Tree{Repository: r.Repository, ID: commit}
+	r.foreignPaths, r.includedFiles, err = r.lineage.FindExportScope(ctx, r.store, r.tags, foreign, ownTree, r.options.Position)
 	r.lineage.Imports, r.lineage.Newest = own, own[len(own)-1]
-	return cmp.Or(err, r.checkUncertainPaths(ctx))
+	if err != nil {
+		return err
+	}
+	return r.checkUncertainPaths(ctx)
 }
 
 // findOwnCommit returns options.Parent or, in a tree with several repositories, the newest imported commit of this one.
@@ -141,7 +145,14 @@ func (r *exportRun) inspectBranch(ctx context.Context) (*branchState, error) {
 		}
 	case newest != nil:
 		branch.parent, branch.position, branch.needsCommit = checkpoint{tip, tipHead}, max(tipHead.Position, base.Position), false
-		if tipTree.IsExpired {
+		isStale := tipTree.IsExpired
+		if !isStale && len(r.includedFiles) > 0 { // the branch's earlier exports may have left them out
+			mismatch := r.verifyCommit(ctx, branch.trusted, branch.parent)
+			if isStale = errors.Is(mismatch, errTreeMismatch); !isStale && mismatch != nil {
+				return nil, mismatch
+			}
+		}
+		if isStale {
 			branch.parent, branch.needsCommit = checkpoint{commit: tip}, true
 		}
 		if base.Position > tipHead.Position { // the same commit was imported again

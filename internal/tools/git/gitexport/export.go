@@ -30,6 +30,8 @@ type Options struct {
 	PerChange bool
 	// Prefix, unless empty, limits the export to the files below that directory.
 	Prefix string
+	// IncludedPaths are exported although they may belong to another repository. Each is a file or a directory.
+	IncludedPaths []string
 	// Message replaces the generated subject of the last commit.
 	Message string
 	// AsRoot starts a new branch without the imported commit as its parent.
@@ -80,6 +82,8 @@ type exportRun struct {
 	retention client.Retention
 	// foreignPaths are those of other repositories.
 	foreignPaths lineage.ForeignPaths
+	// includedFiles are exported although they are below one of foreignPaths.
+	includedFiles map[string]bool
 	// tree is the tree of options.Position.
 	tree *lineage.ExportedTree
 	// tipSkipsImport means that the branch's tip leaves out an import's changes, so it differs from the tree of its position.

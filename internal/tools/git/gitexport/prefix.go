@@ -23,7 +23,7 @@ import (
 func (r *exportRun) isLimited() bool { return r.options.Prefix != "" || len(r.foreignPaths) > 0 }
 
 func (r *exportRun) isExcluded(path string) bool {
-	return !change.HasPrefix(path, r.options.Prefix) || r.foreignPaths.Contains(path)
+	return !change.HasPrefix(path, r.options.Prefix) || r.foreignPaths.Contains(path) && !r.includedFiles[path]
 }
 
 // listDifferences omits the excluded files.
@@ -37,12 +37,27 @@ func (r *exportRun) listDifferences(ctx context.Context, oldPosition, newPositio
 	}
 }
 
-// checkUncertainPaths refuses to guess whether a stored path is another repository's. options.Prefix claims the one that it lies in.
+func isAtOrBelow(path, directory string) bool { return change.HasPrefix(path+"/file", directory) }
+
+// isClaimed reports whether the options assign the uncertain path to this repository.
+func (r *exportRun) isClaimed(path string) bool {
+	return r.options.Prefix != "" && isAtOrBelow(r.options.Prefix, path) ||
+		slices.ContainsFunc(r.options.IncludedPaths, func(included string) bool { return isAtOrBelow(path, included) })
+}
+
+// checkUncertainPaths refuses to guess whether a stored path is another repository's.
 func (r *exportRun) checkUncertainPaths(ctx context.Context) error {
 	var paths, omitted []string
-	for _, path := range slices.Sorted(maps.Keys(r.foreignPaths)) {
-		if !r.foreignPaths[path] && r.options.Prefix != "" && change.HasPrefix(r.options.Prefix+"/file", path) {
+	sortedPaths := slices.Sorted(maps.Keys(r.foreignPaths))
+	for _, included := range r.options.IncludedPaths {
+		if !slices.ContainsFunc(sortedPaths, func(path string) bool { return !r.foreignPaths[path] && isAtOrBelow(path, included) }) {
+			r.addWarning("--include %s had no effect: no path at or below it has an unknown owner", gitformat.QuotePath(included))
+		}
+	}
+	for _, path := range sortedPaths {
+		if !r.foreignPaths[path] && r.isClaimed(path) {
 			delete(r.foreignPaths, path)
+			r.includedFiles[path] = true
 			continue
 		} else if !change.HasPrefix(path, r.options.Prefix) {
 			continue
@@ -62,8 +77,8 @@ func (r *exportRun) checkUncertainPaths(ctx context.Context) error {
 	if len(paths) == 0 || r.options.SkipUnexportable {
 		return nil
 	}
-	return fmt.Errorf("%d paths may belong to another repository, and their history was collected:%s\n"+
-		"export such a directory with --prefix or, to leave them out, repeat the export with --skip-unexportable",
+	return fmt.Errorf("%d paths may belong to another repository, or their history was collected:%s\n"+
+		"repeat the export with --include PATH for each one that belongs to this repository, and --skip-unexportable to leave out the rest",
 		len(paths), pathset.FormatList(paths))
 }
 

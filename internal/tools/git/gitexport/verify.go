@@ -3,6 +3,7 @@ package gitexport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 	"github.com/civet-labs/cutlog/internal/tools/git/lineage"
 )
+
+var errTreeMismatch = errors.New("does not have the tree of position")
 
 // verifyCommits computes each commit's tree digest from what git reads back, and
 // compares it with the store's. The digest is a sum over files, so the cost is
@@ -52,7 +55,7 @@ func (r *exportRun) verifyCommit(ctx context.Context, previous, current checkpoi
 			return err
 		}
 	}
-	return fmt.Errorf("commit %s does not have the tree of position %d; the branch was not moved", current.commit, current.head.Position)
+	return fmt.Errorf("commit %s %w %d; the branch was not moved", current.commit, errTreeMismatch, current.head.Position)
 }
 
 // verifyImport checks an exact record against its commit, because earlier releases let any writer

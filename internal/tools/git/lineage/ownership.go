@@ -67,19 +67,30 @@ type ownershipSearch struct {
 	store       *client.Client
 	directories map[string]bool
 	paths       ForeignPaths
+	// importedFiles are those that another repository's import is known to have saved.
+	importedFiles map[string]bool
+	// starts has the position after which an import first saved at or below each of paths, unless that history was collected.
+	starts map[string]uint64
 }
 
 // FindForeignPaths takes the result of ListForeignImports, and the files of the own repository.
 func (l Lineage) FindForeignPaths(
 	ctx context.Context, store *client.Client, foreign []protocol.ImportRecord, own gitrepo.Tree,
 ) (ForeignPaths, error) {
+	search, err := l.searchOwnership(ctx, store, foreign, own)
+	return search.paths, err
+}
+
+func (l Lineage) searchOwnership(
+	ctx context.Context, store *client.Client, foreign []protocol.ImportRecord, own gitrepo.Tree,
+) (ownershipSearch, error) {
+	search := ownershipSearch{l, store, map[string]bool{}, ForeignPaths{}, map[string]bool{}, map[string]uint64{}}
 	if len(foreign) == 0 {
-		return nil, nil
+		return search, nil
 	}
-	search := ownershipSearch{l, store, map[string]bool{}, ForeignPaths{}}
 	for directory, err := range own.StreamFields(ctx, "", "ls-tree", "-r", "-d", "-z", "--name-only", "--full-tree", own.ID) {
 		if err != nil {
-			return nil, err
+			return search, err
 		}
 		search.directories[directory] = true
 	}
@@ -95,7 +106,7 @@ func (l Lineage) FindForeignPaths(
 	}
 	ownFiles, findErr := own.FindFiles(ctx, slices.Collect(maps.Keys(search.paths)))
 	maps.DeleteFunc(search.paths, func(path string, _ bool) bool { return ownFiles[path].Mode != 0 || search.directories[path] })
-	return search.paths, cmp.Or(err, findErr)
+	return search, cmp.Or(err, findErr)
 }
 
 // findStart returns the position after which the import of record saved, or 0 if it accounts for every file.
@@ -136,6 +147,7 @@ func (s ownershipSearch) addChanges(ctx context.Context, record protocol.ImportR
 		for _, operation := range pathedit.ListEdits(published) {
 			if path := s.getTopmostPath(operation.Path); strings.HasSuffix(published.Message, " git commit "+record.Commit) {
 				hasPut[path] = hasPut[path] || operation.Kind == client.KindPut
+				s.importedFiles[operation.Path] = operation.Kind == client.KindPut
 			}
 		}
 	}
@@ -148,6 +160,9 @@ func (s ownershipSearch) addChanges(ctx context.Context, record protocol.ImportR
 				exists = true
 				break
 			}
+		}
+		if _, isListed := s.paths[path]; !isListed {
+			s.starts[path] = start
 		}
 		if s.paths[path] = true; !exists {
 			delete(s.paths, path)
@@ -169,7 +184,7 @@ func (s ownershipSearch) addTree(ctx context.Context, foreign []protocol.ImportR
 			isImported[entry.Version] = index >= 0 && s.findStart(foreign[index]) < entry.Version
 		}
 		if topmost := s.getTopmostPath(entry.Path); isImported[entry.Version] {
-			s.paths[topmost], isShared[path.Dir(topmost)] = true, true
+			s.paths[topmost], isShared[path.Dir(topmost)], s.importedFiles[entry.Path] = true, true, true
 		} else if _, isListed := s.paths[topmost]; topmost != entry.Path && !isListed {
 			s.paths[topmost] = false
 		} else if !isListed {

@@ -1,0 +1,75 @@
+package imports
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+)
+
+func TestExportHasAFileOlderThanAnotherRepositorysDirectory(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"code": "1"})
+	f.SaveFiles("agent", tree{"docs/app": "1"})
+	requireExportedPaths(f, "night", "", "docs/app")
+	importLibrary(f, tree{"docs/lib": "1"})
+	f.SaveFiles("agent", tree{"docs/app": "2", "docs/lib": "2", "docs/new": "2"})
+	for branch, flags := range map[string]string{"night": "", "new": "", "review": " --per-change"} {
+		requireExportedPaths(f, branch, flags, "docs/app")
+		require.Equal(t, "2", f.RunGit("show", branch+":docs/app"))
+	}
+}
+
+func TestExportRefusesAnOlderFileThatAnotherRepositoryMayHaveMerged(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"code": "1"})
+	library := importLibrary(f, tree{"lib/main": "1"})
+	f.SaveFiles("agent", tree{"docs/first": "1", "code": "2"})
+	library.RunCommand(0, "export . --branch night")
+	library.MergeBranch("night")
+	library.CommitEdits(tree{"docs/second": "1"})
+	library.RunCommand(0, "import .")
+	require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  docs/first\n")
+	requireExportedPaths(f, "night", " --skip-unexportable", "code")
+	requireExportedPaths(f, "new", " --include docs", "code\ndocs/first")
+}
+
+func TestExportHasAFileMovedIntoAnotherRepositorysDirectory(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"code": "1", "old/moved": "moved"})
+	importLibrary(f, tree{"lib/moved": "moved"})
+	f.SaveFiles("agent", tree{"old/moved": absent, "lib/app/moved": "moved", "lib/new": "1"})
+	requireExportedPaths(f, "night", "", "lib/app/moved")
+	f.SaveFiles("agent", tree{"lib/app/moved": "edited"})
+	require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  lib/app/moved\n")
+	requireExportedPaths(f, "night", " --include lib", "lib/app/moved\nold/moved")
+}
+
+func TestExportHasAFileOfASharedDirectoryThatUpstreamEmptied(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"code": "1", "src/app": "1"})
+	importLibrary(f, tree{"src/lib": "1"})
+	f.SaveFiles("agent", tree{"src/new": "2", "src/lib": "2"})
+	f.CommitEdits(tree{"src": absent})
+	f.RunCommand(0, "import .")
+	requireExportedPaths(f, "night", "", "src/new")
+}
+
+func TestExportIncludesFilesWhoseOwnerWasCollected(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+	f.SaveFiles("agent", tree{"NOTES": "1", "lib/notes": "1"})
+	importLibrary(f, tree{"lib/main": "1"})
+	f.SaveFiles("agent", tree{"app/main": "2"})
+	f.CollectHistory()
+	require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  NOTES\n  lib/notes\n")
+	requireExportedPaths(f, "night", " --include NOTES --skip-unexportable", "NOTES\napp/main")
+	requireExportedPaths(f, "night", " --include NOTES --include lib", "NOTES\napp/main\nlib/notes")
+}
+
+func TestKnownIssueExportOmitsAFileMovedRenamedAndEdited(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	f := campaigntest.StartGitFixture(t, tree{"code": "1", "old/moved": text})
+	importLibrary(f, tree{"lib/main": "1"})
+	f.SaveFiles("agent", tree{"old/moved": absent, "lib/renamed": text + "edited\n"})
+	f.RunCommand(0, "export . --branch night")
+	paths := f.RunGit("ls-tree", "-r", "--name-only", "night")
+	knownissue.ExpectFailure(t, paths == "code\nlib/renamed", "the export has the moved file", paths)
+}
