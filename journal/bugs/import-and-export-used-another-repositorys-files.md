@@ -15,8 +15,10 @@ Not built: a record for each owned path. Tags are the only durable place, and tw
 
 Cost: in a tree with several repositories, an export reads the other repositories' import changes, and lists the tree to compute its digest.
 
-Still open: after `gc`, another repository's lone file that agents edited inside this one's directory counts as theirs.
-And a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
+The second version still took the other's lone, edited file in this repository's directory for the agents' own. Once the tree of another repository's import is collected,
+every file that agents saved between it and the next retained tree is uncertain, unless this repository or its newest export has it. So an export refuses more often after `gc`, and `--replace` keeps more.
+
+Still open: a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
 
 Two related bugs:
 

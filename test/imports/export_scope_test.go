@@ -73,3 +73,22 @@ func TestKnownIssueExportOmitsAFileMovedRenamedAndEdited(t *testing.T) {
 	paths := f.RunGit("ls-tree", "-r", "--name-only", "night")
 	knownissue.ExpectFailure(t, paths == "code\nlib/renamed", "the export has the moved file", paths)
 }
+
+func TestCollectionKeepsAnotherRepositorysLoneFileApart(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"src/app": "1"})
+	library := importLibrary(f, tree{"src/private": "1", "lib/main": "1"})
+	f.SaveFiles("agent", tree{"src/private": "2", "src/exported": "2"})
+	f.CommitEdits(tree{"src/removed": "1"})
+	f.RunCommand(0, "import .")
+	requireExportedPaths(f, "night", "", "src/exported")
+	library.CommitEdits(tree{"lib/main": "2"})
+	library.RunCommand(0, "import .")
+	f.SaveFiles("agent", tree{"lib/main": "3"})
+	f.CollectHistory()
+	require.Contains(t, f.RunCommand(1, "export . --branch new"), ":\n  src/private\nrepeat")
+	requireExportedPaths(f, "new", " --skip-unexportable", "src/exported")
+	f.RunGit("reset", "--hard", "HEAD~1")
+	f.RunCommand(0, "import . --replace --force")
+	require.Equal(t, "2", f.ReadStore()["src/private"])
+	require.NotContains(t, f.ReadStore(), "src/removed")
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"path"
 	"slices"
 
@@ -20,6 +21,8 @@ type scopeSearch struct {
 	ownImports Lineage
 	// foreignExports are the positions of the recorded exports that the repository of own lacks.
 	foreignExports []uint64
+	// ownExport is the newest recorded export without a prefix that it has, or zero.
+	ownExport protocol.ExportRecord
 	// hasDirectory caches the results of wasShared by "COMMIT:DIRECTORY".
 	hasDirectory map[string]bool
 	// isIncluded is true for a file that belongs in the export, and false for one that may.
@@ -50,10 +53,13 @@ func (l Lineage) FindExportScope(
 			candidates = append(candidates, entry)
 		}
 	}
+	if err := search.loadExports(ctx, tags); err != nil {
+		return nil, nil, err
+	} else if err := search.removeExportedFiles(ctx); err != nil {
+		return nil, nil, err
+	}
 	if len(candidates) > 0 {
-		if err := search.loadForeignExports(ctx, tags); err != nil {
-			return nil, nil, err
-		} else if err := search.addEarlierFiles(ctx, candidates, search.findStart(foreign[0])); err != nil {
+		if err := search.addEarlierFiles(ctx, candidates, search.findStart(foreign[0])); err != nil {
 			return nil, nil, err
 		} else if err := search.addMovedFiles(ctx, candidates, isStored); err != nil {
 			return nil, nil, err
@@ -67,15 +73,29 @@ func (l Lineage) FindExportScope(
 	return search.paths, search.isIncluded, nil
 }
 
-func (s *scopeSearch) loadForeignExports(ctx context.Context, tags []client.Tag) error {
+func (s *scopeSearch) loadExports(ctx context.Context, tags []client.Tag) error {
 	for _, record := range protocol.ParseExportRecords(tags) {
 		if commit, err := s.own.ResolveCommit(ctx, record.Commit); err != nil {
 			return err
 		} else if commit == "" {
 			s.foreignExports = append(s.foreignExports, record.Position)
+		} else if !record.HasPrefix && record.Position > s.ownExport.Position {
+			s.ownExport = record
 		}
 	}
 	return nil
+}
+
+// removeExportedFiles removes those of editedFiles from paths that an export has assigned to the own repository.
+func (s *scopeSearch) removeExportedFiles(ctx context.Context) error {
+	if s.ownExport.Commit == "" || len(s.editedFiles) == 0 {
+		return nil
+	} else if mergeBase, err := s.own.FindMergeBase(ctx, s.own.ID, s.ownExport.Commit); err != nil || mergeBase == "" {
+		return err
+	}
+	files, err := gitrepo.Tree{Repository: s.own.Repository, ID: s.ownExport.Commit}.FindFiles(ctx, slices.Collect(maps.Keys(s.editedFiles)))
+	maps.DeleteFunc(s.paths, func(file string, isForeign bool) bool { return !isForeign && files[file].Mode != 0 })
+	return err
 }
 
 // addEarlierFiles adds the candidates that agents saved before another repository had their directory, or while the own one had it too.

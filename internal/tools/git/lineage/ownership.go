@@ -71,6 +71,8 @@ type ownershipSearch struct {
 	importedFiles map[string]bool
 	// starts has the position after which an import first saved at or below each of paths, unless that history was collected.
 	starts map[string]uint64
+	// editedFiles are uncertain only because agents saved them after an import whose tree was collected.
+	editedFiles map[string]bool
 }
 
 // FindForeignPaths takes the result of ListForeignImports, and the files of the own repository.
@@ -84,7 +86,7 @@ func (l Lineage) FindForeignPaths(
 func (l Lineage) searchOwnership(
 	ctx context.Context, store *client.Client, foreign []protocol.ImportRecord, own gitrepo.Tree,
 ) (ownershipSearch, error) {
-	search := ownershipSearch{l, store, map[string]bool{}, ForeignPaths{}, map[string]bool{}, map[string]uint64{}}
+	search := ownershipSearch{l, store, map[string]bool{}, ForeignPaths{}, map[string]bool{}, map[string]uint64{}, map[string]bool{}}
 	if len(foreign) == 0 {
 		return search, nil
 	}
@@ -101,7 +103,7 @@ func (l Lineage) searchOwnership(
 		if start := l.findStart(record); err == nil && start > 0 && retention.CheckChange(start+1) == nil {
 			err = search.addChanges(ctx, record, start)
 		} else if err == nil && !isSearched[position] {
-			isSearched[position], err = true, search.addTree(ctx, foreign, position)
+			isSearched[position], err = true, search.addTree(ctx, foreign, record, position)
 		}
 	}
 	ownFiles, findErr := own.FindFiles(ctx, slices.Collect(maps.Keys(search.paths)))
@@ -172,9 +174,12 @@ func (s ownershipSearch) addChanges(ctx context.Context, record protocol.ImportR
 }
 
 // addTree adds the files at position whose versions one of foreign may have saved. Agents may have edited every file of a repository,
-// so any other directory is uncertain, and so is a file at the root or beside such a file.
-func (s ownershipSearch) addTree(ctx context.Context, foreign []protocol.ImportRecord, position uint64) error {
-	isImported, isShared, otherFiles := map[uint64]bool{}, map[string]bool{".": true}, []string{}
+// so any other directory is uncertain, and so is a file at the root or beside such a file. If the tree of oldest was collected,
+// so is every file that agents have saved since that import began.
+func (s ownershipSearch) addTree(
+	ctx context.Context, foreign []protocol.ImportRecord, oldest protocol.ImportRecord, position uint64,
+) error {
+	isImported, isShared, otherFiles := map[uint64]bool{}, map[string]bool{".": true}, map[string]uint64{}
 	for entry, err := range s.store.NewSnapshot(position).ListFiles(ctx, "") {
 		if err != nil {
 			return err
@@ -188,12 +193,18 @@ func (s ownershipSearch) addTree(ctx context.Context, foreign []protocol.ImportR
 		} else if _, isListed := s.paths[topmost]; topmost != entry.Path && !isListed {
 			s.paths[topmost] = false
 		} else if !isListed {
-			otherFiles = append(otherFiles, topmost)
+			otherFiles[topmost] = entry.Version
 		}
 	}
-	for _, file := range otherFiles {
-		if _, isListed := s.paths[file]; isShared[path.Dir(file)] && !isListed {
+	start := s.findStart(oldest)
+	for file, version := range otherFiles {
+		containsVersion := func(attempt Attempt) bool { return attempt.ContainsChange(version) && !attempt.IsUnfinished() }
+		if _, isListed := s.paths[file]; isListed {
+			continue
+		} else if isShared[path.Dir(file)] {
 			s.paths[file] = false
+		} else if oldest.Position < position && start < version && !slices.ContainsFunc(s.Attempts, containsVersion) {
+			s.paths[file], s.editedFiles[file] = false, true
 		}
 	}
 	return nil
