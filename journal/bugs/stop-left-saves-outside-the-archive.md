@@ -20,7 +20,7 @@ A checkpoint in the leader's own shutdown comes too late, because the indexers s
 **Cost.** One call in an unchanged cluster, and otherwise one checkpoint, during which the nodes still serve. The wait ends after 5 s, after 1 s without a leader,
 and at once while checkpoints fail. The last hosts of a cluster that is stopped in turn have no leader, so they warn even if the archive is complete.
 
-**Limits.** Saves that are applied after the signal may miss the checkpoint, without a warning. So may an acknowledged save whose cut is late for a cause that the leader has not noticed yet.
-A proof needs the tails of all open segments from the log servers, and was not tried. `serve --node` requests none.
+**Limits.** Saves that are applied after the signal may miss the checkpoint, without a warning.
+[A later fix](stop-omitted-saves-without-position.md) covers every save that was acknowledged before it. `serve --node` requests none.
 
 **Tests.** `TestFlushArchivesTheHeadAndIsNoBackup`, `TestFlushFailsWhileCutsAreStalled`, `TestStopArchivesTheLastSavesOrWarns`.

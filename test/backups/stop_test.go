@@ -3,11 +3,14 @@ package backups
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
@@ -39,5 +42,23 @@ func TestStopArchivesTheLastSavesOrWarns(t *testing.T) {
 
 	f.Resume()
 	f.GetNode("sequencer-1").Kill()
+	require.True(t, f.stopAndCheckWarning())
+}
+
+func TestStopWarnsOfSaveWithoutPosition(t *testing.T) {
+	t.Parallel()
+	f, ctx := startFixture(t), testcluster.NewContext(t)
+	agent, err := f.Dial().OpenAgent(ctx, "writer")
+	require.NoError(t, err)
+	_, err = agent.Save(ctx, client.Change{Files: []client.Operation{client.Put("first", []byte("1"), client.BaseVersion(0))}})
+	require.NoError(t, err)
+	f.Run("backup")
+	for _, node := range slices.Concat(f.ListNodes(cluster.Resolver), f.ListNodes(cluster.Indexer)) {
+		node.Kill()
+	}
+	pending, err := agent.Submit(client.Change{Files: []client.Operation{client.Put("second", []byte("2"), client.BaseVersion(0))}})
+	require.NoError(t, err)
+	_, err = pending.WaitUntilDurable(ctx)
+	require.NoError(t, err)
 	require.True(t, f.stopAndCheckWarning())
 }

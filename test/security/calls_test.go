@@ -31,6 +31,7 @@ func newCallRule[Request, Response any](call protocol.Call[Request, Response], a
 var callRulesByRole = map[cluster.Role][]callRule{
 	cluster.LogServer: {
 		newCallRule(protocol.ReadContent, auth.Reader), newCallRule(protocol.GetView, auth.Reader), newCallRule(protocol.ProbeLeader, auth.Node),
+		newCallRule(protocol.ListUncutTails, auth.Admin),
 	},
 	cluster.Gateway: {
 		newCallRule(protocol.CreateToken, auth.Admin), newCallRule(protocol.FollowHistoryCall, auth.Reader),
@@ -65,7 +66,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.StartCollection, auth.Admin), newCallRule(protocol.StartRedaction, auth.Admin),
 		newCallRule(protocol.SuspendAgents, auth.Admin), newCallRule(protocol.ResumeAgents, auth.Admin),
 		newCallRule(protocol.GetSuspensions, auth.Reader),
-		newCallRule(protocol.SetMaxAge, auth.Admin),
+		newCallRule(protocol.SetMaxAge, auth.Admin), newCallRule(protocol.PollCuts, auth.Admin),
 		newCallRule(protocol.ReportFailure, auth.Node), newCallRule(protocol.UpdateUndecodableFilesCall, auth.Node),
 	},
 }

@@ -17,6 +17,8 @@ const (
 	finalCheckpointTimeout = 5 * time.Second
 	// finalLeaderTimeout is short because the last hosts of a stopping cluster have no leader.
 	finalLeaderTimeout = time.Second
+	// After earlyFlushDelay without the last saves' positions, the saves that have one are archived meanwhile.
+	earlyFlushDelay = 500 * time.Millisecond
 	// peerPollDelay lets the hosts that stop at the same time learn of the checkpoint, while the cluster still has a leader.
 	peerPollDelay = 3 * round.RenewInterval
 )
@@ -32,7 +34,13 @@ func writeFinalCheckpoint(views *cluster.ViewHolder, tlsConfig *tls.Config, logg
 	defer cancel()
 	leaderTimer := time.AfterFunc(finalLeaderTimeout, cancel)
 	defer leaderTimer.Stop()
-	err := control.NewClient(dialer).FlushToArchive(ctx, func(string) { leaderTimer.Stop() })
+	client, observe := control.NewClient(dialer), func(string) { leaderTimer.Stop() }
+	// The result of this flush does not matter: a warning or another flush follows.
+	earlyFlush := time.AfterFunc(earlyFlushDelay, func() { _ = client.FlushToArchive(ctx, nil) })
+	err := client.WaitForCuts(ctx, observe)
+	if earlyFlush.Stop(); err == nil {
+		err = client.FlushToArchive(ctx, observe)
+	}
 	if err != nil {
 		logger.Warn("the archive may lack the last saves, so keep the data directories until `cutlog backup` has succeeded", "cause", err)
 	}
