@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
@@ -27,6 +28,8 @@ type sweeper struct {
 	// purgedGeneration is the last for which orphans were deleted after all running nodes had purged it.
 	// Until then a job of an earlier attempt could still upload its content.
 	purgedGeneration uint64
+	// finishedPurges are those whose content a deletion of this term has removed from the archive.
+	finishedPurges cluster.Purges
 	// The last deletion ended at finishedAt, when markedNumber was the last checkpoint.
 	finishedAt   time.Duration
 	markedNumber uint64
@@ -51,13 +54,16 @@ func (s *sweeper) tick() {
 	if s.horizon == points.Horizon && s.purgedGeneration == generation && !s.isRepetitionDue() || a.Now < s.retry.retryAt {
 		return
 	}
-	planned := sweep{marker: marker, isHorizonSwept: s.horizon == points.Horizon}
+	planned := sweep{marker: marker, isHorizonSwept: s.horizon == points.Horizon, finishedPurges: s.finishedPurges}
 	if s.isRunning = true; s.purgedGeneration != generation {
 		planned.purges = a.State.View.Retention.ListPurges()
 	}
 	a.checkpoints.startTask(planned.deleteOrphans, func(err error) {
 		if s.isRunning, s.finishedAt, s.markedNumber = false, a.Now, a.marked.Number; err == nil {
 			s.horizon, s.purgedGeneration, s.retry = points.Horizon, generation, retryState{}
+			if generation != 0 && planned.purges.GetGeneration() == generation { // otherwise the view has purges that marker lacks
+				s.finishedPurges = planned.purges
+			}
 			return
 		}
 		if errors.Is(err, errPurgeBlocked) {
@@ -72,7 +78,13 @@ type sweep struct {
 	marker checkpoint.Marker
 	// purges is empty unless the deletion is to complete one.
 	purges         cluster.Purges
+	finishedPurges cluster.Purges
 	isHorizonSwept bool
+}
+
+// listUnfinishedPurges returns the purges whose content may still be in objects that no checkpoint names.
+func (s sweep) listUnfinishedPurges() cluster.Purges {
+	return slices.DeleteFunc(slices.Clone(s.purges), func(purge cluster.Purge) bool { return slices.Contains(s.finishedPurges, purge) })
 }
 
 func (s sweep) deleteOrphans(ctx context.Context, store archive.Store) error {
@@ -99,8 +111,9 @@ func (s sweep) deleteOrphans(ctx context.Context, store archive.Store) error {
 		if damaged, err = store.FindUnreadableCatalog(ctx, protected); err == nil {
 			err = store.DeleteOrphansAfter(ctx, max(keptAttempt, damaged.Number), horizon, protected...)
 		}
-		if damaged.Number != 0 && s.purges.AffectsCheckpoint(damaged.Head.Position, 0) {
-			blockingError = fmt.Errorf("%w: the catalog of the restore point at position %d cannot be read; put its objects back",
+		if damaged.Number != 0 && s.listUnfinishedPurges().AffectsCheckpoint(damaged.Head.Position, 0) {
+			blockingError = fmt.Errorf("%w: the catalog of the restore point at position %d cannot be read; put its objects back, "+
+				"or replace all restore points with a `cutlog gc --now` that expires at least one more position",
 				errPurgeBlocked, damaged.Head.Position)
 		}
 	}

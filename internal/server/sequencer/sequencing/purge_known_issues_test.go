@@ -20,19 +20,15 @@ func (h *harness) purgeHistory(before uint64) {
 
 func TestKnownIssueDamagedEarlierBackupBlocksARedaction(t *testing.T) {
 	h := newArchiveHarness(t, 1, controller.Limits{})
-	h.backUp(3)
-	h.purgeHistory(2)
-	damaged := h.backUp(4)
-	h.backUp(5)
-	h.advanceTime(time.Minute)
-	require.NoError(t, h.bucket.Delete(t.Context(), formatObjectKey(damaged.Manifest)))
-	h.requestCut(1, 7)
-	h.startRedaction(6)
+	h.redactAfterUnnoticedDamage()
+	h.advanceTime(time.Second)
+	h.restartLeader() // the new leader does not know which purges are finished
 	generation := h.reportPurged()
 	h.advanceTime(2 * time.Minute)
 	wait := h.pollCollection(generation)
 	knownissue.ExpectFailure(t, wait == "", "a backup from before the redacted position blocks no redaction", wait)
 	require.Contains(t, wait, "the catalog of the restore point at position 4 cannot be read")
+	h.purgeHistory(3) // the remedy that wait names
 }
 
 func TestKnownIssuePurgeAfterARedactionDeletesACollectedBackup(t *testing.T) {

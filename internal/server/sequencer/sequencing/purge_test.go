@@ -130,6 +130,24 @@ func TestUnreadablePinOrPointKeepsOnlyItsOwnAndEarlierAttempts(t *testing.T) {
 	}
 }
 
+// redactAfterUnnoticedDamage damages a backup between a finished purge and the redaction of a later position.
+func (h *harness) redactAfterUnnoticedDamage() {
+	h.backUp(3)
+	h.purgeHistory(2)
+	damaged := h.backUp(4)
+	h.backUp(5)
+	h.advanceTime(time.Minute)
+	require.NoError(h.t, h.bucket.Delete(h.t.Context(), formatObjectKey(damaged.Manifest)))
+	h.requestCut(1, 7)
+	h.startRedaction(6)
+}
+
+func TestFinishedPurgeDoesNotMakeDamagedBackupBlockRedaction(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	h.redactAfterUnnoticedDamage()
+	h.waitForPurge()
+}
+
 func TestUploadThatArrivesAfterAPurgeIsDeleted(t *testing.T) {
 	h := newArchiveHarness(t, 1, controller.Limits{})
 	withSecret := h.backUp(2)
