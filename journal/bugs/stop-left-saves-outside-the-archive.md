@@ -12,7 +12,8 @@ A host does not know whether the whole cluster is stopping, so every host does t
 When three hosts stopped at once, the first two to see the checkpoint took the leader away, and the third waited 5 s and warned. So `serve` now waits three polls longer.
 
 **Incomplete at first.** A second tester (a model) killed both indexers, got a save acknowledged, and stopped the cluster. The save had no position, so the head was archived and nothing warned.
-The stop now also warns if no resolver or no aggregator responds, or if segments wait for their log servers.
+A first fix warned if the leader knew of a cause for stalled cuts. It missed a failure just before the stop, and could warn when nothing was missing.
+[A wait for the log servers' tails](stop-omitted-saves-without-position.md) replaced it.
 
 **Rejected.** Requesting a backup needs no new call, but only 100 backups are kept, so restarts would displace confirmed ones.
 A checkpoint in the leader's own shutdown comes too late, because the indexers stop at the same time.
@@ -23,4 +24,4 @@ and at once while checkpoints fail. The last hosts of a cluster that is stopped 
 **Limits.** Saves that are applied after the signal may miss the checkpoint, without a warning.
 [A later fix](stop-omitted-saves-without-position.md) covers every save that was acknowledged before it. `serve --node` requests none.
 
-**Tests.** `TestFlushArchivesTheHeadAndIsNoBackup`, `TestFlushFailsWhileCutsAreStalled`, `TestStopArchivesTheLastSavesOrWarns`.
+**Tests.** `TestFlushArchivesTheHeadAndIsNoBackup`, `TestStopArchivesTheLastSavesOrWarns`.

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 )
@@ -30,24 +28,4 @@ func TestFlushArchivesTheHeadAndIsNoBackup(t *testing.T) {
 	h.failRequests(buckettest.Create, "markers/")
 	h.requestCut(1, 3)
 	require.Contains(t, h.runPolls((*Machine).PollFlush).Failure, "the upload of the commit marker failed")
-}
-
-func TestFlushFailsWhileCutsAreStalled(t *testing.T) {
-	for cause, role := range map[string]cluster.Role{
-		"no resolver responds": cluster.Indexer, "no aggregator responds": cluster.Aggregator, "segments wait": cluster.LogServer,
-	} {
-		h := newArchiveHarness(t, 1, controller.Limits{})
-		h.backUp(1)
-		h.addNode("aggregator-1", nil)
-		h.advanceTime(time.Second)
-		require.Empty(t, h.runPolls((*Machine).PollFlush).Failure)
-		for _, id := range h.views.Get().ListNodes(role) {
-			h.stopNode(id)
-		}
-		if role == cluster.LogServer {
-			h.sendToLeader(protocol.AddressOf(serverA), &protocol.ReportAbandoned{Segments: []protocol.SegmentID{1}})
-		}
-		h.advanceTime(30 * time.Second)
-		require.Contains(t, h.runPolls((*Machine).PollFlush).Failure, cause)
-	}
 }
