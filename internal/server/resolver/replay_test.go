@@ -126,6 +126,10 @@ func BenchmarkReplay(b *testing.B) {
 			b.ReportMetric(float64(r.fedBytes.Load())/changeCount, "feed-B/save")
 		})
 	}
+	// One of 4 resolvers of 100 servers at 60,000 saves/s, with rounds of 8 ms.
+	runScale("hundred", replayScale{
+		fileCount: 2_000_000, agentCount: 4000, changesPerCut: 480, shardCount: 9, aggregatorCount: 2, groupCount: 20, streamCount: 15,
+	})
 	// One of 4 resolvers at 60,000 saves/s, and one of 11 at 300,000. Both have rounds of 15 ms.
 	runScale("burst", replayScale{
 		fileCount: 2_000_000, agentCount: 4000, changesPerCut: 900, shardCount: 17, aggregatorCount: 4, groupCount: 42, streamCount: 32,
