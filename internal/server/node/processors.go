@@ -8,6 +8,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/cputime"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
 
@@ -19,6 +20,9 @@ const (
 	quietCores, busyCores, quietSampleCount = 0.45, 0.75, 3
 	// A node is never quiet while a goroutine waits for maxQuietDelay, as behind a long computation or a read from the disk.
 	maxQuietDelay = 8 * time.Millisecond
+	// A blocking system call holds its processor until the runtime's monitor thread next wakes, which can take 10 ms. So a quiet
+	// node has a second processor until quietSampleCount successive samples have spent less than maxFlushShare in flushes.
+	maxFlushShare = 0.05
 )
 
 // baseProcessorCounts has the roles whose work is short steps. With a processor for each core, every step
@@ -31,11 +35,13 @@ var quietSampleIntervals = map[cluster.Role]time.Duration{
 	cluster.Indexer: 25 * time.Millisecond, cluster.Resolver: 50 * time.Millisecond, cluster.Sequencer: 50 * time.Millisecond,
 }
 
-// processorTuner selects GOMAXPROCS: 1 while the node is quiet, and otherwise from base to limit.
+// processorTuner selects GOMAXPROCS: 1 or 2 while the node is quiet, and otherwise from base to limit.
 type processorTuner struct {
 	count, base, limit int
 	role               cluster.Role
 	quietCount         int
+	// flushHoldCount is the number of samples for which a quiet node retains its second processor.
+	flushHoldCount int
 }
 
 func newProcessorTuner(role cluster.Role, limit int) *processorTuner {
@@ -46,23 +52,28 @@ func newProcessorTuner(role cluster.Role, limit int) *processorTuner {
 	return &processorTuner{count: base, base: base, limit: limit, role: role}
 }
 
-func (t *processorTuner) addSample(usedCores float64, delay time.Duration) {
+func (t *processorTuner) isQuiet() bool { return t.quietCount >= quietSampleCount }
+
+func (t *processorTuner) addSample(usedCores, flushShare float64, delay time.Duration) {
 	maxCores := quietCores
-	if t.count == 1 {
+	if t.isQuiet() {
 		maxCores = busyCores
 	}
 	if t.quietCount++; t.role == cluster.Gateway || usedCores > maxCores || delay >= maxQuietDelay {
 		t.quietCount = 0
 	}
-	if t.quietCount >= quietSampleCount {
-		t.count = 1
+	if t.flushHoldCount = max(t.flushHoldCount-1, 0); flushShare >= maxFlushShare {
+		t.flushHoldCount = quietSampleCount
+	}
+	if t.isQuiet() {
+		t.count = 1 + min(t.flushHoldCount, 1)
 	} else {
 		t.count = min(max(selectProcessorCount(t.count, usedCores), t.base), t.limit)
 	}
 }
 
 func (t *processorTuner) getSampleInterval() time.Duration {
-	if interval, isSet := quietSampleIntervals[t.role]; isSet && t.count == 1 {
+	if interval, isSet := quietSampleIntervals[t.role]; isSet && t.isQuiet() {
 		return interval
 	}
 	return processorSampleInterval
@@ -74,6 +85,7 @@ func tuneProcessors(ctx context.Context, tuner *processorTuner) {
 		return
 	}
 	defer runtime.GOMAXPROCS(tuner.limit)
+	previousFlushes := load.Flushes.GetHistogram()
 	for previousTime, previousUsage := time.Now(), cputime.GetProcessTime(); ; {
 		runtime.GOMAXPROCS(tuner.count) // stops the world only if the count differs
 		interval := tuner.getSampleInterval()
@@ -82,9 +94,10 @@ func tuneProcessors(ctx context.Context, tuner *processorTuner) {
 			return
 		}
 		runtime.Gosched() // a timer's goroutine passes the others
-		now, usage := time.Now(), cputime.GetProcessTime()
-		tuner.addSample(float64(usage-previousUsage)/float64(now.Sub(previousTime)), now.Sub(dueTime))
-		previousTime, previousUsage = now, usage
+		now, usage, flushes := time.Now(), cputime.GetProcessTime(), load.Flushes.GetHistogram()
+		seconds := now.Sub(previousTime).Seconds()
+		tuner.addSample((usage-previousUsage).Seconds()/seconds, flushes.Subtract(previousFlushes).TotalSeconds/seconds, now.Sub(dueTime))
+		previousTime, previousUsage, previousFlushes = now, usage, flushes
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/load"
 )
 
 func TestProcessorCountSettlesForEverySteadyLoad(t *testing.T) {
@@ -29,12 +30,12 @@ func TestOnlyAQuietNodeRunsOnOneProcessor(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "")
 	for role, base := range map[cluster.Role]int{cluster.LogServer: 4, cluster.Indexer: 32} {
 		tuner := newProcessorTuner(role, 32)
-		for _, endQuiet := range []func(){func() { tuner.addSample(0.8, 0) }, func() { tuner.addSample(0, maxQuietDelay) }} {
+		for _, endQuiet := range []func(){func() { tuner.addSample(0.8, 0, 0) }, func() { tuner.addSample(0, 0, maxQuietDelay) }} {
 			for range quietSampleCount {
 				require.Equal(t, base, tuner.count)
-				tuner.addSample(0.4, 0)
+				tuner.addSample(0.4, 0, 0)
 			}
-			tuner.addSample(0.6, 0)
+			tuner.addSample(0.6, 0, 0)
 			require.Equal(t, 1, tuner.count)
 			endQuiet()
 		}
@@ -42,9 +43,24 @@ func TestOnlyAQuietNodeRunsOnOneProcessor(t *testing.T) {
 	}
 	gateway := newProcessorTuner(cluster.Gateway, 32)
 	for range 2 * quietSampleCount {
-		gateway.addSample(0, 0)
+		gateway.addSample(0, 0, 0)
 	}
 	require.Equal(t, 16, gateway.count)
+}
+
+func TestQuietNodeHasTwoProcessorsWhileItFlushes(t *testing.T) {
+	t.Setenv("GOMAXPROCS", "")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	synctest.Test(t, func(t *testing.T) {
+		go tuneProcessors(t.Context(), newProcessorTuner(cluster.LogServer, 8))
+		for synctest.Wait(); runtime.GOMAXPROCS(0) > 2; time.Sleep(8 * time.Millisecond) {
+			load.Flushes.ObserveWait(4 * time.Millisecond)
+		}
+		require.Equal(t, 2, runtime.GOMAXPROCS(0))
+		for runtime.GOMAXPROCS(0) != 1 {
+			time.Sleep(time.Second)
+		}
+	})
 }
 
 func TestTunerSetsAndRestoresTheProcessorCount(t *testing.T) {
