@@ -148,6 +148,11 @@ func FuzzUnquoteString(f *testing.F) {
 	} {
 		f.Add([]byte(text))
 	}
+	for _, special := range []string{`\n`, `\\\\\"`, `\\"`, `\t\u003c\ud83d\ude00\n`, `\x`, `"`, "\x1f", "é\x7f", "\xa2", "\xdc"} {
+		for offset := range windowBytes + 2 {
+			f.Add([]byte(`"` + strings.Repeat("a", offset) + special + strings.Repeat(`bc\t`, blockBytes) + `"`))
+		}
+	}
 	f.Fuzz(func(t *testing.T, quoted []byte) {
 		if !bytes.HasPrefix(quoted, []byte(`"`)) {
 			return

@@ -15,6 +15,8 @@ import (
 const (
 	wordBytes, lowBits, highBits = 8, 0x0101010101010101, 0x8080808080808080
 	codeUnitEscapeBytes          = len(`\u0000`)
+	// A block has one bit of a mask for each byte. A copy of a whole block from any offset in it stays within its window.
+	blockBytes, windowBytes = 64, 2 * 64
 	// maxOutlineBytes bounds the copy of a body that is mostly not text content.
 	maxOutlineBytes = 1 << 20
 )
@@ -80,18 +82,9 @@ func measureString(text []byte) int {
 func unquoteString(output, text []byte) (length, quotedLength int) {
 	var seenBits uint64
 	for offset := 1; offset < len(text); {
-		if offset+wordBytes <= len(text) {
-			word := binary.LittleEndian.Uint64(text[offset:])
-			binary.LittleEndian.PutUint64(output[length:], word)
-			seenBits |= word
-			// The lowest set bit is in the first control character, quote or backslash.
-			special := (((word ^ lowBits*0x02) - lowBits*0x21) | ((word ^ lowBits*'\\') - lowBits)) &^ word & highBits
-			if special == 0 { // a branch, so that the next load does not wait for this word
-				offset, length = offset+wordBytes, length+wordBytes
-				continue
-			}
-			plainCount := bits.TrailingZeros64(special) / 8
-			offset, length = offset+plainCount, length+plainCount
+		if len(text)-offset >= windowBytes {
+			writtenCount, readCount, blockBits := unquoteBlocks(output[length:], text[offset:])
+			offset, length, seenBits = offset+readCount, length+writtenCount, seenBits|blockBits
 		}
 		switch character := text[offset]; {
 		case character == '\\' && offset+1 < len(text) && unescapedBytes[text[offset+1]] != 0:
@@ -113,6 +106,60 @@ func unquoteString(output, text []byte) (length, quotedLength int) {
 		}
 	}
 	return 0, 0
+}
+
+// unquoteBlocks decodes plain bytes and escapes of two bytes, until any other byte or the last windowBytes of text.
+// seenBits is the union of the words that it has loaded. It finds all escapes of a block at once, because a
+// branch for each word or escape of source code is mispredicted (journal/agent-machine-cpu.md).
+func unquoteBlocks(output, text []byte) (length, offset int, seenBits uint64) {
+	for len(text)-offset >= windowBytes {
+		source, target := (*[windowBytes]byte)(text[offset:]), (*[windowBytes]byte)(output[length:])
+		specialMask, blockBits := findSpecialBytes(source)
+		writtenCount, readCount, isComplete := unquoteBlock(target, source, specialMask)
+		length, offset, seenBits = length+int(writtenCount), offset+int(readCount), seenBits|blockBits
+		if !isComplete {
+			break
+		}
+	}
+	return length, offset, seenBits
+}
+
+// unquoteBlock stops early, without isComplete, at a special byte that does not begin an escape of two bytes.
+func unquoteBlock(target, source *[windowBytes]byte, specialMask uint64) (writtenCount, readCount uint, isComplete bool) {
+	for {
+		// A copy of constant length needs no branch. The bytes after the current run are overwritten later.
+		to, from := target[writtenCount%blockBytes:], source[readCount%blockBytes:]
+		*(*[16]byte)(to) = [16]byte(from)
+		*(*[16]byte)(to[16:]) = [16]byte(from[16:])
+		*(*[16]byte)(to[32:]) = [16]byte(from[32:])
+		*(*[16]byte)(to[48:]) = [16]byte(from[48:])
+		if specialMask == 0 {
+			return writtenCount + blockBytes - readCount, blockBytes, true
+		}
+		index := uint(bits.TrailingZeros64(specialMask)) % blockBytes
+		writtenCount += index - readCount
+		unescaped := unescapedBytes[source[index+1]]
+		if source[index] != '\\' || unescaped == 0 {
+			return writtenCount, index, false
+		}
+		target[writtenCount%blockBytes] = unescaped
+		if readCount, writtenCount = index+2, writtenCount+1; readCount >= blockBytes {
+			return writtenCount, readCount, true
+		}
+		specialMask &^= 3 << index
+	}
+}
+
+// findSpecialBytes sets bit n if byte n of the block is a control character, a quote or a backslash.
+func findSpecialBytes(source *[windowBytes]byte) (specialMask, seenBits uint64) {
+	const gatherFactor = 0x0002040810204081
+	for index := blockBytes - wordBytes; index >= 0; index -= wordBytes {
+		word := binary.LittleEndian.Uint64(source[index:])
+		lowWord := word &^ highBits
+		isPlain := ((lowWord^lowBits*0x02)+lowBits*(0x80-0x21))&((lowWord^lowBits*'\\')+lowBits*0x7f) | word
+		specialMask, seenBits = specialMask<<8|isPlain&highBits*gatherFactor>>56, seenBits|word
+	}
+	return ^specialMask, seenBits
 }
 
 // parseCodePoint returns the length 0 unless text starts with one \u escape, or with a surrogate pair of them.
