@@ -127,16 +127,11 @@ func (c *connections) openHTTPConnection(options connectionOptions) *httpConnect
 		pool: c.gateways, isSerial: options.isSerial, clientID: rand.Text(), reads: newHTTPQueue(), saves: newHTTPQueue(),
 	}
 	opened.gatewayIndex.Store(int64(options.index))
-	switch {
-	case options.isShared:
+	if options.isShared {
 		opened.transport, opened.closeTransport = c.sharedHTTP, func() {}
-	case options.isSerial:
-		transport := &serialTransport{dialServer: c.gateways.dial, tlsConfig: c.gateways.tlsConfig}
+	} else {
+		transport := &blockingTransport{dialServer: c.gateways.dial, tlsConfig: c.gateways.tlsConfig, permits: make(chan struct{}, maxHTTPConnections)}
 		opened.transport, opened.closeTransport = transport, transport.close
-	default:
-		transport := c.gateways.newTransport()
-		transport.MaxConnsPerHost = maxHTTPConnections
-		opened.transport, opened.closeTransport = transport, transport.CloseIdleConnections
 	}
 	return opened
 }

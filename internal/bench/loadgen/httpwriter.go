@@ -3,10 +3,8 @@ package loadgen
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 
 	"github.com/civet-labs/cutlog/client"
@@ -21,26 +19,6 @@ type httpWriter struct {
 
 	Epoch        uint64 `json:"epoch"`
 	NextSequence uint64 `json:"next_sequence"`
-}
-
-type httpOperation struct {
-	Kind         change.Kind `json:"op"`
-	Path         string      `json:"path"`
-	BaseVersion  *uint64     `json:"base_version,omitempty"`
-	BaseSequence uint64      `json:"base_sequence,omitempty"`
-	Content      rawText     `json:"content,omitzero"`
-}
-
-// rawText is encoded as a JSON string without a copy.
-type rawText struct{ text *[]byte }
-
-// MarshalText implements encoding.TextMarshaler. Generated content is ASCII.
-func (t rawText) MarshalText() ([]byte, error) { return *t.text, nil }
-
-type httpChange struct {
-	Epoch            uint64          `json:"epoch"`
-	RequiresPrevious bool            `json:"requires_previous,omitempty"`
-	Files            []httpOperation `json:"files"`
 }
 
 // openAgent opens conditionally, so that an attempt without a response cannot fence a later one.
@@ -58,27 +36,11 @@ func (c *httpConnection) openAgent(ctx context.Context, name string) (agentWrite
 	}
 }
 
-func (w *httpWriter) encodeRequest(output io.Writer, request *request) error {
-	body := httpChange{w.Epoch, request.RequiresPrevious, make([]httpOperation, len(request.Operations))}
-	for index := range request.Operations {
-		operation, file := &request.Operations[index], &body.Files[index]
-		*file = httpOperation{
-			Kind: operation.Kind, Path: operation.Path, BaseSequence: operation.BaseSequence, Content: rawText{request.contents[index]},
-		}
-		if operation.BaseSequence == 0 {
-			file.BaseVersion = &operation.BaseVersion
-		}
-	}
-	return json.NewEncoder(output).Encode(body)
-}
-
 // submit returns at once unless the connection is serial.
 func (w *httpWriter) submit(ctx context.Context, request *request, observer client.Observer) (uint64, error) {
 	sequence, body := w.NextSequence, requestBufferPool.Get().(*bytes.Buffer)
 	body.Reset()
-	if err := w.encodeRequest(body, request); err != nil {
-		return 0, err
-	}
+	encodeJSONChange(body, w.Epoch, request)
 	deliverReceipts := func(receipt client.Receipt, err error) {
 		if observer(receipt, err); err == nil && receipt.Status == change.StatusDurable {
 			observer(w.connection.waitForOutcome(ctx, w.name, sequence))
