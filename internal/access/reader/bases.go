@@ -50,5 +50,5 @@ func (r *Reader) LoadDeltaBases(ctx context.Context, files []save.File, timeout 
 	defer baseFetchBudget.Release(byteCount)
 	ctx, cancel := context.WithTimeout(ctx, timeout+time.Duration(byteCount)*baseTimeoutPerByte)
 	defer cancel()
-	_, _, _ = r.queryFiles(ctx, protocol.PositionSelector{Position: position}, queries) // it fills the cache
+	_, _, _ = r.withSharedContent().queryFiles(ctx, protocol.PositionSelector{Position: position}, queries) // it fills the cache
 }

@@ -40,6 +40,8 @@ type Reader struct {
 	omitsLargeValues bool
 	confirmsCache    bool
 	skipUndecodable  func(change.Entry, error)
+	// sharesContent lets queryFiles return the cache's own memory.
+	sharesContent bool
 }
 
 // New returns a Reader that reaches the nodes through dialer.
@@ -130,6 +132,13 @@ func (r *Reader) WithCache(cache content.Cache) *Reader {
 func (r *Reader) WithConfirmedCache() *Reader {
 	copied := *r
 	copied.confirmsCache = true
+	return &copied
+}
+
+// withSharedContent returns a copy of r for a caller that modifies no content.
+func (r *Reader) withSharedContent() *Reader {
+	copied := *r
+	copied.sharesContent = true
 	return &copied
 }
 

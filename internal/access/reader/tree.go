@@ -96,12 +96,13 @@ func (r *Reader) ReadLatestFile(ctx context.Context, path string) (File, error) 
 
 // ReadSmallFileAt returns the position that at names, and the file there, whose Version is 0 if it is
 // absent. Its Content is omitted if it or its chain is large, so that the caller can reserve memory first.
+// The caller must not modify Content, which the cache shares.
 func (r *Reader) ReadSmallFileAt(ctx context.Context, at, path string) (uint64, File, error) {
 	selected, err := r.parseAt(ctx, at)
 	if err != nil {
 		return 0, File{}, err
 	}
-	return r.readFile(ctx, selected, protocol.FileQuery{Path: path, MaxContentBytes: protocol.LargeFileBytes})
+	return r.withSharedContent().readFile(ctx, selected, protocol.FileQuery{Path: path, MaxContentBytes: protocol.LargeFileBytes})
 }
 
 // ReadFiles returns one file for each path. An absent file has Version 0.

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"sync"
 
+	"github.com/civet-labs/cutlog/internal/platform/tcpstats"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -57,7 +58,9 @@ func (t *blockingTransport) RoundTrip(request *http.Request) (*http.Response, er
 	}
 	stopWatching := context.AfterFunc(ctx, func() { connection.socket.Close() })
 	response, err := connection.exchangeMessages(request)
-	release := func(isReusable bool) { t.releaseConnection(connection, stopWatching() && isReusable && !response.Close) }
+	release := func(isReusable bool) {
+		t.releaseConnection(connection, stopWatching() && isReusable && !response.Close)
+	}
 	if err != nil {
 		if release(false); ctx.Err() == nil {
 			t.closeIdleConnections() // nothing has read them, so the same failure may have ended them
@@ -87,6 +90,9 @@ func (t *blockingTransport) acquireConnection(ctx context.Context, target *url.U
 	socket, err := t.dialServer(ctx, "tcp", net.JoinHostPort(target.Hostname(), cmp.Or(target.Port(), target.Scheme)))
 	if err != nil {
 		return nil, err
+	}
+	if local, isUnix := socket.(*net.UnixConn); isUnix {
+		socket = &tcpstats.UnixConnection{UnixConn: local}
 	}
 	stream := socket
 	if t.tlsConfig != nil {

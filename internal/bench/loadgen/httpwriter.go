@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/client"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/stack"
 )
 
 // httpWriter sends one request for each save, which waits for the outcome.
@@ -52,6 +53,7 @@ func (w *httpWriter) submit(ctx context.Context, request *request, observer clie
 		var err error
 		send := w.connection.saves.enqueueRequest(ctx, func(ctx context.Context) { receipt, err = w.sendChange(ctx, sequence, body) })
 		go func() {
+			stack.Grow()
 			send()
 			deliverReceipts(receipt, err)
 		}()

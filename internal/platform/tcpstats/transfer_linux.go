@@ -26,7 +26,7 @@ type transferState struct {
 	errno   syscall.Errno
 }
 
-func (t *transferState) readSocket(connection *net.TCPConn, buffer []byte) (int, error) {
+func (t *transferState) readSocket(connection systemSocket, buffer []byte) (int, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	count, err := t.transferBytes(connection, syscall.SYS_READ, buffer)
@@ -36,7 +36,7 @@ func (t *transferState) readSocket(connection *net.TCPConn, buffer []byte) (int,
 	return count, err
 }
 
-func (t *transferState) writeSocket(connection *net.TCPConn, data []byte) (total int, err error) {
+func (t *transferState) writeSocket(connection systemSocket, data []byte) (total int, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for count := 0; total < len(data) && err == nil; total += count {
@@ -52,7 +52,7 @@ func (t *transferState) attemptCall(descriptor uintptr) (isDone bool) {
 	return t.errno != syscall.EAGAIN
 }
 
-func (t *transferState) transferBytes(connection *net.TCPConn, call uintptr, buffer []byte) (_ int, err error) {
+func (t *transferState) transferBytes(connection systemSocket, call uintptr, buffer []byte) (_ int, err error) {
 	if t.socket == nil {
 		t.socket, err = connection.SyscallConn()
 		t.attempt = t.attemptCall
@@ -68,7 +68,7 @@ func (t *transferState) transferBytes(connection *net.TCPConn, call uintptr, buf
 		operation, err = "write", t.socket.Write(t.attempt)
 	}
 	if t.buffer = nil; err == nil && t.errno != 0 {
-		err = &net.OpError{Op: operation, Net: "tcp", Source: connection.LocalAddr(), Addr: connection.RemoteAddr(), Err: t.errno}
+		err = &net.OpError{Op: operation, Net: connection.LocalAddr().Network(), Source: connection.LocalAddr(), Addr: connection.RemoteAddr(), Err: t.errno}
 	}
 	if err != nil {
 		return 0, err

@@ -81,8 +81,8 @@ func NewProxyServer(serve HandlerFunc, logger *slog.Logger) *http.Server {
 		}),
 		ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, _ net.Conn) context.Context {
-			number := connectionCount.Add(1)
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			ctx, number := context.WithValue(ctx, proxyConnectionKey{}, connection), connectionCount.Add(1)
 			// The peers of a Unix socket have no addresses that GetCaller could tell apart.
 			return transport.WithFlow(context.WithValue(ctx, callerKey{}, new(strconv.FormatUint(number, 10))), number)
 		},

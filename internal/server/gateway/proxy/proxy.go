@@ -59,7 +59,7 @@ func Run(ctx context.Context, options Options) error {
 	p.current.Store(first)
 	go node.TuneProxyRuntime(ctx)
 	server, serveError := node.NewProxyServer(p.serveRequest, options.Logger), make(chan error, 1)
-	go func() { serveError <- server.Serve(listener) }()
+	go func() { serveError <- server.Serve(node.ProxyListener{Listener: listener}) }()
 	if err = options.ReportReady(); err == nil {
 		select {
 		case err = <-serveError:
