@@ -130,7 +130,9 @@ func (c *connections) openHTTPConnection(options connectionOptions) *httpConnect
 	if options.isShared {
 		opened.transport, opened.closeTransport = c.sharedHTTP, func() {}
 	} else {
-		transport := &blockingTransport{dialServer: c.gateways.dial, tlsConfig: c.gateways.tlsConfig, permits: make(chan struct{}, maxHTTPConnections)}
+		transport := &blockingTransport{
+			dialServer: c.gateways.dial, tlsConfig: c.gateways.tlsConfig, permits: make(chan struct{}, maxHTTPConnections),
+		}
 		opened.transport, opened.closeTransport = transport, transport.close
 	}
 	return opened

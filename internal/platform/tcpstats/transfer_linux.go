@@ -68,7 +68,8 @@ func (t *transferState) transferBytes(connection systemSocket, call uintptr, buf
 		operation, err = "write", t.socket.Write(t.attempt)
 	}
 	if t.buffer = nil; err == nil && t.errno != 0 {
-		err = &net.OpError{Op: operation, Net: connection.LocalAddr().Network(), Source: connection.LocalAddr(), Addr: connection.RemoteAddr(), Err: t.errno}
+		local := connection.LocalAddr()
+		err = &net.OpError{Op: operation, Net: local.Network(), Source: local, Addr: connection.RemoteAddr(), Err: t.errno}
 	}
 	if err != nil {
 		return 0, err
