@@ -19,8 +19,6 @@ A first version ended the attempt when the scrubber's listing failed with such a
 **Cost.** One small read every 5 s during a long attempt. A transient `EIO` or `ESTALE` holds trimming until the next checkpoint.
 Like an unmount, it replaces the recorded damage, so a loss that an operator had accepted and that no rebuild has repaired needs that consent again.
 
-**Still open.** A service that is unreachable or denies access sets no hold, however long that lasts. If its objects turn out to be lost, what was trimmed meanwhile is gone.
-Recording that as damage was rejected: the status would report a loss for every expired credential, and the archived data that the nodes keep would take the space that saves need during an outage.
-A hold after a delay, apart from `Damage`, was not tried. `TestKnownIssueLongOutageDoesNotHoldTrimming` is the expected failure.
+A service that is unreachable or denies access [has a hold of its own](archive-outage-did-not-hold-trimming.md), which also replaced the read every 5 s.
 
 **Tests.** `TestLostStorageHoldsTrimmingUntilItReturns` and `TestLossDuringAFailingAttemptHoldsTrimming`. The simulator has neither fault.

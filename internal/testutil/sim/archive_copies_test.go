@@ -41,13 +41,27 @@ var copyMutations = []mutation{
 // the last readable copy of a record, and a rebuild must succeed in the end.
 func TestArchiveLossDuringRepairs(t *testing.T) {
 	if *tracedSeed != 0 {
-		require.NoError(t, runWithArchiveLoss(*tracedSeed, os.Stdout))
+		require.NoError(t, runWithArchiveLoss(*tracedSeed, os.Stdout, false))
 		return
 	}
-	runSeeds(t, *copySeedCount, 800, func(seed uint64) error { return runWithArchiveLoss(seed, nil) })
+	runSeeds(t, *copySeedCount, 800, func(seed uint64) error { return runWithArchiveLoss(seed, nil, false) })
 }
 
-func runWithArchiveLoss(seed uint64, trace io.Writer) error {
+var outageMutations = []mutation{
+	{"an outage sets no hold", sequencerDirectory + "checkpoints/claim_monitor.go", "m.proposeOutage(true)", "_ = m"},
+	{"a node ignores an outage", "server/archive/tracker.go", " || t.outage.Load().HoldsTrimming()", ""},
+}
+
+// This is TestArchiveLossDuringRepairs with an outage that hides the loss while the disks fill.
+func TestArchiveLossDuringAnOutage(t *testing.T) {
+	if *tracedSeed != 0 {
+		require.NoError(t, runWithArchiveLoss(*tracedSeed, os.Stdout, true))
+		return
+	}
+	runSeeds(t, *copySeedCount/4, 200, func(seed uint64) error { return runWithArchiveLoss(seed, nil, true) })
+}
+
+func runWithArchiveLoss(seed uint64, trace io.Writer, hasOutage bool) error {
 	_, err := runSeed(seed, trace, func(s *simulation) {
 		s.scenario = newScriptedScenario(clusterfile.Counts{
 			LogServers: drawElement(s, []int{3, 6}), SpareLogServers: drawElement(s, []int{0, 1, 3}),
@@ -57,13 +71,13 @@ func runWithArchiveLoss(seed uint64, trace io.Writer) error {
 		s.scenario.archive = archiveScenario{url: "s3://simulation", maxLatency: s.drawDuration(time.Millisecond, 20*time.Millisecond)}
 		s.scenario.limits.sequencer.CheckpointInterval = time.Second
 		if s.failure = s.createCluster(); s.failure == nil {
-			s.repairWithoutArchive()
+			s.repairWithoutArchive(hasOutage)
 		}
 	})
 	return err
 }
 
-func (s *simulation) repairWithoutArchive() {
+func (s *simulation) repairWithoutArchive(hasOutage bool) {
 	s.isHealed = true
 	s.waitForCleanStatus()
 	agents := []scriptedAgent{s.openScriptedAgent("first"), s.openScriptedAgent("second")}
@@ -81,6 +95,15 @@ func (s *simulation) repairWithoutArchive() {
 		s.archive.corruptionRate = 1
 	}
 	s.watchLastCopies(slices.Clone(s.observer.history[:s.checkpoints.marked.Head.Position]))
+	if hasOutage {
+		s.archive.failureRate = 1
+		agents[0].submitSave()
+		s.runUntil(s.now + 10*time.Second)
+		s.scenario.archive.trimRate = 1
+		s.disturbCopies(agents[0])
+		s.archive.failureRate, s.scenario.archive.trimRate = 0, 0 // the listing that ends the hold finds no corrupt object
+		s.runUntil(s.now + time.Second)
+	}
 	for range 2 + s.random.IntN(5) {
 		s.disturbCopies(agents[0])
 	}

@@ -9,12 +9,8 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/archive"
 )
 
-const (
-	// reclaimLease is how long one poll of `backup --rebuild` counts.
-	reclaimLease = 5 * time.Second
-	// claimCheckInterval separates the reads of the archive's claim during an attempt.
-	claimCheckInterval = 5 * time.Second
-)
+// reclaimLease is how long one poll of `backup --rebuild` counts.
+const reclaimLease = 5 * time.Second
 
 // reclaimConsent lets a cycle write to an emptied archive. It is valid while its command waits, and for one claim.
 type reclaimConsent struct {
@@ -53,22 +49,5 @@ func (a *Archiver) runIdentityStep(step string, run func(context.Context, archiv
 			damage.Points = append(damage.Points, protected.Number)
 		}
 		a.proposeDamage(damage, func(error) { finish(err) }) // the next cycle repeats a refused proposal
-	})
-}
-
-// checkClaim ends an attempt whose archive is lost, so that the next cycle records the damage.
-// An attempt can fail or wait for any time, and its cycle has checked the identity only at the start.
-func (a *Archiver) checkClaim() {
-	current, historyID := a.attempt, a.State.View.HistoryID
-	if current == nil || current.isCheckingClaim || a.Now < max(current.startedAt, current.claimCheckedAt)+claimCheckInterval {
-		return
-	}
-	current.isCheckingClaim = true
-	read := func(ctx context.Context, store archive.Store) error { return store.CheckHistory(ctx, historyID) }
-	a.checkpoints.startTask(read, func(err error) {
-		current.isCheckingClaim, current.claimCheckedAt = false, a.Now
-		if a.isCurrent() && a.attempt == current && (archive.IsLoss(err) || archive.IsStorageLoss(err)) {
-			a.isVerified = false
-		}
 	})
 }

@@ -52,16 +52,17 @@ type Archiver struct {
 	// unconfirmed is zero if two resolvers named the last head.
 	unconfirmed unconfirmedHead
 
-	sweeper     sweeper
-	scrubber    scrubber
-	rebuilder   rebuilder
-	restoreCopy restoreCopy
+	sweeper      sweeper
+	scrubber     scrubber
+	rebuilder    rebuilder
+	restoreCopy  restoreCopy
+	claimMonitor claimMonitor
 }
 
 func newArchiver(c *Controller) *Archiver {
 	a := &Archiver{Term: c.Term, checkpoints: c, url: c.State.View.ArchiveURL, catalog: new(checkpoint.Catalog)}
 	a.coveredAt = c.CheckpointLag.Since
-	a.sweeper.archiver, a.scrubber.archiver, a.rebuilder.archiver, a.restoreCopy.archiver = a, a, a, a
+	a.sweeper.archiver, a.scrubber.archiver, a.rebuilder.archiver, a.restoreCopy.archiver, a.claimMonitor.archiver = a, a, a, a, a
 	return a
 }
 
@@ -95,7 +96,7 @@ func (a *Archiver) tick() {
 	}
 	a.advanceAttempt()
 	a.detectStall()
-	a.checkClaim()
+	a.claimMonitor.tick()
 	switch {
 	case a.marked.Number == 0:
 	case a.State.Damage.IsCopyPending:

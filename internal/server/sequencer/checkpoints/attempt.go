@@ -48,9 +48,6 @@ type checkpointAttempt struct {
 	maintenanceFailure string
 	// isFinishing is set while the manifest is uploaded or prepared.
 	isFinishing bool
-
-	isCheckingClaim bool
-	claimCheckedAt  time.Duration
 }
 
 // startAttempt runs directly after CommandBeginAttempt is applied, so the state is that at the attempt's position.

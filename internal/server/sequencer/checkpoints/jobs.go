@@ -64,7 +64,7 @@ func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluste
 	a.Sender.Send(protocol.AddressOf(node), &protocol.ArchiveJob{
 		JobID: id, Previous: a.attempt.base, Head: a.attempt.planned.Head, Retention: a.attempt.archived.Retention, AcceptedLosses: losses,
 		IsRebuild: a.attempt.isRebuild, SkipsRewrites: a.attempt.isPartial || a.State.Damage.AffectsLastCheckpoint(),
-		HoldsTrimming:         a.State.Damage.HoldsTrimming(),
+		HoldsTrimming: a.State.Damage.HoldsTrimming(), Outage: a.State.Outage.Outage,
 		IsArchiveLossAccepted: a.attempt.isRebuild && a.State.Damage.IsPermanent, RunningMembers: a.listOtherRunningMembers(id, node),
 	})
 }

@@ -140,6 +140,8 @@ func (a *Archiver) DescribeDamage() string {
 func (c *Controller) PlanDamageAcceptance() (*state.Command, error) {
 	a, damage := c.GetArchiver(), &c.State.Damage
 	switch {
+	case c.State.Outage.HoldsTrimming() && !damage.HoldsTrimming():
+		return c.State.PlanOutage(true, true), nil
 	case a == nil || !damage.AffectsLastCheckpoint():
 		return nil, apierror.New(apierror.InvalidArgument, "the archive is not known to have lost data of the last checkpoint")
 	case !damage.IsPermanent && !a.rebuilder.hasFailed():

@@ -24,7 +24,7 @@ type trimPass struct {
 // startTrimming starts a pass after each checkpoint, and when a voter's disk becomes short of space. running may be nil.
 func (t *trimmer) startTrimming(running *checkpointAttempt) {
 	next := trimPass{checkpoint: t.State.Committed.Number, retainedCount: uint64(t.Limits.RetainedCuts)}
-	if next.checkpoint == 0 || t.pass.isRunning || t.State.Damage.HoldsTrimming() {
+	if next.checkpoint == 0 || t.pass.isRunning || t.State.HoldsTrimming() {
 		return
 	}
 	isShort := func(id cluster.NodeID) bool { return t.Peers.GetPeer(id).Health.IsShortOfSpace }

@@ -51,6 +51,8 @@ func (g *copyGuard) describeHold(role cluster.Role) string {
 		return ""
 	case g.State.Damage.HoldsTrimming():
 		return "an intact archive"
+	case g.State.Outage.HoldsTrimming():
+		return "the end of the archive's outage"
 	}
 	for _, shard := range g.State.View.Shards {
 		if role == cluster.Indexer && !slices.ContainsFunc(shard.Members[:], g.Peers.IsComplete) {

@@ -75,7 +75,7 @@ func (r *Repairer) hasFailedFor(node cluster.Node, duration time.Duration) bool 
 	peer := r.Peers.GetPeer(node.ID)
 	return r.Peers.IsDown(node.ID) && r.Now-peer.GetFailureStart() >= duration ||
 		peer.Health.DiskUnusable && r.Now-peer.DiskUnusableSince >= duration ||
-		peer.Health.DiskNearlyFull && node.Role != cluster.LogServer && !r.State.Damage.HoldsTrimming() && r.Now-peer.DiskFullSince >= duration
+		peer.Health.DiskNearlyFull && node.Role != cluster.LogServer && !r.State.HoldsTrimming() && r.Now-peer.DiskFullSince >= duration
 }
 
 // listFailedNodes returns the nodes to replace. Those with the fewest running peers come first, because spares may be scarce.
@@ -208,7 +208,7 @@ func (r *Repairer) fillVacancy(plan *repairPlan) bool {
 // restoreZoneTolerance exchanges one member of a healthy set that depends on a zone for a spare in a zone with fewer members.
 func (r *Repairer) restoreZoneTolerance(plan *repairPlan) bool {
 	view := plan.view
-	if view.CountZones() < cluster.MinZoneCount || r.State.Damage.HoldsTrimming() {
+	if view.CountZones() < cluster.MinZoneCount || r.State.HoldsTrimming() {
 		return false
 	}
 	for _, set := range view.ListReplicaSets() {

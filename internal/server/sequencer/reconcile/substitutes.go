@@ -19,7 +19,7 @@ func (r *resolverReconciler) reconcileSubstitutes() {
 	var substitutes []cluster.NodeID
 	if added := r.chooseSubstitute(); added != 0 {
 		substitutes = append(slices.Clone(current.SubstituteResolvers), added)
-	} else if len(current.SubstituteResolvers) == 0 || r.State.Damage.HoldsTrimming() || !r.readProofs.haveRegularResolversProved(current) ||
+	} else if len(current.SubstituteResolvers) == 0 || r.State.HoldsTrimming() || !r.readProofs.haveRegularResolversProved(current) ||
 		!slices.ContainsFunc(current.ListRegularResolvers(), func(id cluster.NodeID) bool { return !r.Peers.IsDown(id) && !r.isIsolated(id) }) {
 		return
 	}

@@ -62,7 +62,7 @@ func (p *ViewProposer) retainResolvers(next *cluster.View) {
 		node, _ := next.FindNode(id)
 		return node.Removed || slices.Contains(remaining, id)
 	})
-	if len(displaced) > 0 && (!p.readProofs.haveRegularResolversProved(next) || p.State.Damage.HoldsTrimming()) {
+	if len(displaced) > 0 && (!p.readProofs.haveRegularResolversProved(next) || p.State.HoldsTrimming()) {
 		next.SubstituteResolvers = slices.Concat(next.SubstituteResolvers, displaced)
 	}
 }

@@ -14,14 +14,13 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/testutil/archivetest"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func (h *harness) acceptArchiveLoss() error {
 	return h.submit((*Machine).AcceptDataLoss, protocol.ControlRequest{Name: protocol.ArchiveLossName})
 }
 
-func (h *harness) isTrimmingHeld() bool { return h.waitForLeader().env.State.Damage.HoldsTrimming() }
+func (h *harness) isTrimmingHeld() bool { return h.waitForLeader().env.State.HoldsTrimming() }
 
 // unmountArchive saves through position tail, so that a checkpoint finds the empty archive.
 func (h *harness) unmountArchive(tail uint64) {
@@ -107,17 +106,6 @@ func TestLossDuringAFailingAttemptHoldsTrimming(t *testing.T) {
 	h.bucket = new(buckettest.Memory)
 	h.advanceTime(10 * time.Second)
 	require.True(t, h.isTrimmingHeld())
-}
-
-func TestKnownIssueLongOutageDoesNotHoldTrimming(t *testing.T) {
-	h := newArchiveHarness(t, 1, controller.Limits{})
-	h.backUp(3)
-	h.failArchiveRequests(buckettest.ErrInjected)
-	h.requestCut(1, 5)
-	h.advanceTime(2 * controller.DefaultCheckpointInterval)
-	require.False(t, h.isTrimmingHeld(), "a short outage is no damage")
-	h.advanceTime(10 * time.Minute)
-	knownissue.ExpectFailure(t, h.isTrimmingHeld(), "an archive that is unreadable for 10 minutes holds trimming", h.listProblems())
 }
 
 func TestRebuildCommandClaimsAnEmptyArchiveOnlyOnce(t *testing.T) {

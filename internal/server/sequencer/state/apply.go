@@ -56,7 +56,7 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 		s.setLoss(store, applied.Loss)
 	case CommandRestore:
 		err = s.applyRestore(store, applied)
-	case CommandSetView, CommandPutTag, CommandDeleteTag, CommandAcceptDamage, CommandAddRule:
+	case CommandSetView, CommandPutTag, CommandDeleteTag, CommandAcceptDamage, CommandSetOutage, CommandAddRule:
 		result.Refusal = s.applyRequest(store, applied)
 	case CommandBeginAttempt:
 		s.beginAttempt(store)

@@ -87,6 +87,7 @@ type Command struct {
 	Checkpoint    *checkpoint.Checkpoint
 	RestorePoints checkpoint.RestorePoints
 	Damage        checkpoint.Damage
+	Outage        checkpoint.Outage
 	// Cut, which ends at position, is the last that CommandTrim deletes, or 0.
 	Cut         uint64
 	SegmentKeys []SegmentKey
@@ -187,6 +188,9 @@ func (m *Command) codeFields(c *codec.Coder) {
 	case CommandAcceptDamage:
 		codec.Uint(c, &m.RequestID)
 		c.String(&m.Loss)
+	case CommandSetOutage:
+		codec.Uint(c, &m.RequestID)
+		m.Outage.Code(c)
 	case CommandTrim:
 		codec.Uint(c, &m.Cut)
 		codec.Uint(c, &m.Position)

@@ -32,6 +32,7 @@
 //     at its position; whether nothing has changed since the last attempt began; the damage, as in command 19; the last
 //     attempt's number; the last trimmed cut and its last position; the checkpoint of the last trim. The begun attempt
 //     is prepared if it has a marker number. docs/formats/archive.md defines a checkpoint and restore points.
+//   - "d": the archive's outage, as in command 51, and the number of the committed checkpoint at that command.
 //   - "b": the clock of ages in milliseconds, and a list of samples of (position, clock).
 //   - "o", attempt, shard: the floors, as a list of (segment, cut, running hash) of the live segments, ordered by ID.
 //     It is written for the begun attempt, and kept while that is the committed checkpoint.
@@ -81,6 +82,8 @@
 //   - 43, accept the archive's damage, if it still has that description: request ID, description.
 //   - 47, begin an attempt at an earlier cut, if that follows the committed checkpoint's: cut, its last position, the
 //     last covered segment ID, list of (shard, segment, tail, running hash) for those that were live then.
+//   - 51, set the archive's outage if its version is the next: request ID, version, whether it is active, whether an
+//     operator has accepted it.
 //
 // Kinds 2, 4, 5 and 6 have 64 added if running hashes follow their fields: one for each tail, or one for the end.
 //

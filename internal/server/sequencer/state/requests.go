@@ -72,6 +72,8 @@ func (s *State) applyRequest(store raftstore.Transaction, request *Command) erro
 		refusal = s.addRule(store, request.Rule)
 	case CommandAcceptDamage:
 		refusal = s.acceptDamage(store, request.Loss)
+	case CommandSetOutage:
+		refusal = s.setOutage(store, request.Outage)
 	case CommandSetView:
 		if request.View.Version != s.View.Version+1 {
 			return ErrViewChanged

@@ -27,6 +27,7 @@ type State struct {
 	Ages           AgeClock
 	// Suspensions says which agents may not be opened.
 	Suspensions agents.Rules
+	Outage      RecordedOutage
 
 	Terms TermTable
 	// Loss, unless empty, describes commits that the state lacks. Nothing is served until a restore clears it.

@@ -21,6 +21,7 @@ const (
 	prefixCheckpoint    = 'a' // CheckpointState
 	prefixAges          = 'b' // AgeClock
 	prefixCut           = 'c' // cut number: protocol.Cut
+	prefixOutage        = 'd' // RecordedOutage
 	prefixTerm          = 'e' // term ID: the number of commands at its end
 	prefixFormat        = 'f' // formatVersion
 	prefixEvictions     = 'g' // EvictionCounters
@@ -151,9 +152,10 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 	_, agesErr := readRow(store, []byte{prefixAges}, &s.Ages)
 	_, evictionsErr := readRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
 	_, suspensionsErr := readRow(store, []byte{prefixSuspensions}, &s.Suspensions)
+	_, outageErr := readRow(store, []byte{prefixOutage}, &s.Outage)
 	loss, _, lossErr := store.Get([]byte{prefixLoss})
 	s.Loss = string(loss)
-	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr, suspensionsErr,
+	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr, suspensionsErr, outageErr,
 		scanPrefix(store, prefixTerm, func(termID []byte, count *integerRow) {
 			s.Terms.setTermEnd(protocol.CommitPoint{TermID: binary.BigEndian.Uint64(termID), CommandCount: uint64(*count)})
 		}),

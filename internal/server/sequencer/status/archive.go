@@ -55,6 +55,9 @@ func (r *LeaderReporter) describeArchiveProblems() (problems []string) {
 	if damage := a.DescribeDamage(); damage != "" {
 		problems = append(problems, damage)
 	}
+	if outage := a.DescribeOutage(); outage != "" {
+		problems = append(problems, outage)
+	}
 	if a.GetScrubFailure() != "" && a.FindFailure() == "" {
 		problems = append(problems, "the archive cannot be scrubbed: "+a.GetScrubFailure())
 	}
