@@ -2,6 +2,7 @@ package slotstore
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,30 @@ func TestLaggingSlotsKeepTheirTablesDuringAHold(t *testing.T) {
 	h.tracker.OfferUpdate(&protocol.UpdateCheckpoint{Checkpoint: h.committed.Checkpoint, HoldsTrimming: true})
 	require.ErrorContains(t, h.store.LoadCheckpoint(t.Context(), h.slots), "keep their tables")
 	require.EqualValues(t, 50, h.store.GetHead(h.slots.GetFirst()).Position)
+}
+
+func TestContentIsEvictedOnlyAfterItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	h := newArchiveHarness(t, generateModel(9, 1000))
+	h.writeHistory(100)
+	evictAll := func() uint64 {
+		h.disk.capacityBytes.Store(1)
+		h.store.evictContent()
+		h.disk.capacityBytes.Store(1 << 40)
+		h.removeObsoleteTables()
+		return h.store.GetStatistics().ContentBytes
+	}
+	listUncovered := func(covered uint64) tableList {
+		return slices.DeleteFunc(h.listTables(), func(t *table) bool { return !t.Kind.isContent() || t.Through <= covered })
+	}
+	allBytes := h.store.GetStatistics().ContentBytes
+	require.Equal(t, allBytes, evictAll())
+
+	h.writeCheckpoint(h.head/2, h.slots)
+	uncovered := listUncovered(h.head / 2)
+	require.Less(t, evictAll(), allBytes)
+	require.Equal(t, uncovered, listUncovered(h.head/2))
+
+	h.writeCheckpoint(h.head, h.slots)
+	require.Less(t, evictAll(), uncovered.sumSizes())
 }
