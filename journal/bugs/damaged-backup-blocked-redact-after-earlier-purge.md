@@ -9,7 +9,9 @@
 **Fix.** The sweeper remembers the purges that it has finished, and judges a damaged point against the others.
 It compares whole purges, because a redaction can add one with an earlier generation. The refusal now names a command that ends it.
 
-**Still open.** A new leader does not know which purges are finished, so an election during such a redaction still blocks it. A fix needs that list in the replicated state.
-Dropping the point instead would delete a backup that the operator may yet repair.
+That list was first the leader's soft state, so an election during such a redaction still blocked it. It is now a row of the replicated state, which the leader commits before it reports a purge as finished.
+A restore from copies clears it, because the copy of the archive may be older. Dropping the point instead would delete a backup that the operator may yet repair.
 
-**Tests.** `TestFinishedPurgeDoesNotMakeDamagedBackupBlockRedaction`, `TestKnownIssueDamagedEarlierBackupBlocksARedaction`.
+**Cost.** One Raft command for each purge.
+
+**Test.** `TestFinishedPurgeDoesNotMakeDamagedBackupBlockRedaction`, with and without an election.

@@ -35,7 +35,9 @@
 //   - the archive URL;
 //   - the retention: generation, purge generation, oldest position, earlier tagged positions, maximum age in seconds,
 //     and redactions as (path, first position, last position, generation, head). Those with an empty path are purges,
-//     which have only a first position and a generation. Without any, the purge generation affects all positions;
+//     which have only a first position and a generation. Without any, the purge generation affects all positions.
+//     One with an empty path and a last position is instead the last generation that only started a purge. That
+//     position is the last generation before it that expired anything;
 //   - the sorted IDs of the removed nodes that are known to have stopped;
 //   - the anchor: a position and, unless that is 0, the history hash there in 32 bytes;
 //   - whether a restore is pending, which is true only in "node.state";

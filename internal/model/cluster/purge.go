@@ -2,7 +2,10 @@ package cluster
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
 // maxPurgeCount bounds the size of a view.
@@ -13,6 +16,14 @@ type Purge struct{ Generation, From uint64 }
 
 // Purges ascend in both fields, because a purge covers every earlier one that begins at or after its position.
 type Purges []Purge
+
+// Code implements codec.Value.
+func (l *Purges) Code(c *codec.Coder) {
+	codec.Slice(c, (*[]Purge)(l), func(c *codec.Coder, purge *Purge) {
+		codec.Uint(c, &purge.Generation)
+		codec.Uint(c, &purge.From)
+	})
+}
 
 // GetGeneration returns that of the last purge, or 0.
 func (l Purges) GetGeneration() uint64 {
@@ -51,6 +62,20 @@ func (r *Retention) AddPurge(added Purge) {
 	if r.PurgeGeneration, r.purges = purges.GetGeneration(), purges; purges[len(purges)-1].From == 0 {
 		r.purges = nil
 	}
+}
+
+// PurgeExpiredHistory lets no restore point keep what has expired. Those that have collected it stay.
+func (r *Retention) PurgeExpiredHistory() {
+	expired := Purge{Generation: r.GetExpiryGeneration()}
+	if r.CoversPurge(expired) {
+		return
+	}
+	if r.PurgeGeneration >= expired.Generation { // a redaction has followed, and only a higher PurgeGeneration starts another purge
+		r.Generation++
+		r.lastPurgeOnly = purgeOnlyGeneration{r.Generation, expired.Generation}
+		r.AddPurge(Purge{Generation: r.Generation, From: math.MaxUint64})
+	}
+	r.AddPurge(expired)
 }
 
 // CoversPurge reports whether the purges of r affect every checkpoint that purge does. Generation 0 has removed nothing.

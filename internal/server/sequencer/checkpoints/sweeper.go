@@ -10,6 +10,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/server/archive"
+	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
 // An abandoned upload can arrive after a purge, until S3 refuses its signature as 15 minutes old.
@@ -28,8 +29,6 @@ type sweeper struct {
 	// purgedGeneration is the last for which orphans were deleted after all running nodes had purged it.
 	// Until then a job of an earlier attempt could still upload its content.
 	purgedGeneration uint64
-	// finishedPurges are those whose content a deletion of this term has removed from the archive.
-	finishedPurges cluster.Purges
 	// The last deletion ended at finishedAt, when markedNumber was the last checkpoint.
 	finishedAt   time.Duration
 	markedNumber uint64
@@ -54,22 +53,28 @@ func (s *sweeper) tick() {
 	if s.horizon == points.Horizon && s.purgedGeneration == generation && !s.isRepetitionDue() || a.Now < s.retry.retryAt {
 		return
 	}
-	planned := sweep{marker: marker, isHorizonSwept: s.horizon == points.Horizon, finishedPurges: s.finishedPurges}
+	planned := sweep{marker: marker, isHorizonSwept: s.horizon == points.Horizon, finishedPurges: a.State.FinishedPurges}
 	if s.isRunning = true; s.purgedGeneration != generation {
 		planned.purges = a.State.View.Retention.ListPurges()
 	}
-	a.checkpoints.startTask(planned.deleteOrphans, func(err error) {
+	finish := func(err error) {
 		if s.isRunning, s.finishedAt, s.markedNumber = false, a.Now, a.marked.Number; err == nil {
 			s.horizon, s.purgedGeneration, s.retry = points.Horizon, generation, retryState{}
-			if generation != 0 && planned.purges.GetGeneration() == generation { // otherwise the view has purges that marker lacks
-				s.finishedPurges = planned.purges
-			}
 			return
 		}
 		if errors.Is(err, errPurgeBlocked) {
 			s.horizon = points.Horizon
 		}
 		a.recordFailure(&s.retry, "the deletion of unnamed objects failed: "+err.Error())
+	}
+	a.checkpoints.startTask(planned.deleteOrphans, func(err error) {
+		// With another generation, the view has purges that marker lacks.
+		isFinished := err == nil && generation != 0 && planned.purges.GetGeneration() == generation
+		if !isFinished || !a.isCurrent() || slices.Equal(planned.purges, a.State.FinishedPurges) {
+			finish(err)
+		} else if err := a.Propose(&state.Command{Kind: state.CommandRecordPurges, Purges: planned.purges}, finish); err != nil {
+			finish(err)
+		}
 	})
 }
 

@@ -26,6 +26,12 @@ func (h *harness) waitForPurge() {
 	h.waitUntil("the purge ends", func() bool { return h.pollCollection(generation) == "" })
 }
 
+func (h *harness) purgeHistory(before uint64) {
+	_, err := callLeader(h, (*Machine).StartCollection, protocol.CollectionRequest{Before: before, PurgesRestorePoints: true})
+	require.NoError(h.t, err)
+	h.waitForPurge()
+}
+
 func (h *harness) startRedaction(position uint64) {
 	redaction := cluster.Redaction{Path: "key", From: position, Through: position, Head: position}
 	_, err := callLeader(h, (*Machine).StartRedaction, protocol.RedactionRequest{Redaction: redaction})
@@ -76,8 +82,26 @@ func TestRedactionKeepsTheBackupsFromBeforeItsVersions(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 5, retention.Generation)
 		h.waitForPurge()
-		require.Equal(t, []uint64{8}, h.listBackupPositions())
+		require.Equal(t, []uint64{7, 8}, h.listBackupPositions())
 	}
+}
+
+func TestPurgeAfterARedactionKeepsACollectedBackup(t *testing.T) {
+	h := newArchiveHarness(t, 1, controller.Limits{})
+	uncollected := h.findStateKey(h.backUp(2))
+	generation := h.startCollection(2).Generation
+	require.Equal(t, generation, h.backUp(3).CollectedGeneration)
+	for _, position := range []uint64{4, 6} {
+		h.requestCut(1, position+1)
+		h.startRedaction(position)
+		h.waitForPurge()
+		h.purgeHistory(1)
+		require.Equal(t, []uint64{3, 5}, h.listBackupPositions())
+		require.False(t, h.hasObject(uncollected))
+		require.Equal(t, generation, new(h.getRetention()).GetExpiryGeneration())
+	}
+	h.purgeHistory(3)
+	require.Equal(t, []uint64{7}, h.listBackupPositions())
 }
 
 func TestOnlyAPinWithPurgedContentBlocksAPurge(t *testing.T) {
@@ -130,22 +154,22 @@ func TestUnreadablePinOrPointKeepsOnlyItsOwnAndEarlierAttempts(t *testing.T) {
 	}
 }
 
-// redactAfterUnnoticedDamage damages a backup between a finished purge and the redaction of a later position.
-func (h *harness) redactAfterUnnoticedDamage() {
-	h.backUp(3)
-	h.purgeHistory(2)
-	damaged := h.backUp(4)
-	h.backUp(5)
-	h.advanceTime(time.Minute)
-	require.NoError(h.t, h.bucket.Delete(h.t.Context(), formatObjectKey(damaged.Manifest)))
-	h.requestCut(1, 7)
-	h.startRedaction(6)
-}
-
 func TestFinishedPurgeDoesNotMakeDamagedBackupBlockRedaction(t *testing.T) {
-	h := newArchiveHarness(t, 1, controller.Limits{})
-	h.redactAfterUnnoticedDamage()
-	h.waitForPurge()
+	for _, hasNewLeader := range []bool{false, true} {
+		h := newArchiveHarness(t, 1, controller.Limits{})
+		h.backUp(3)
+		h.purgeHistory(2)
+		damaged := h.backUp(4)
+		h.backUp(5)
+		h.advanceTime(time.Minute)
+		require.NoError(t, h.bucket.Delete(t.Context(), formatObjectKey(damaged.Manifest)))
+		h.requestCut(1, 7)
+		if h.startRedaction(6); hasNewLeader {
+			h.advanceTime(time.Second)
+			h.restartLeader()
+		}
+		h.waitForPurge()
+	}
 }
 
 func TestUploadThatArrivesAfterAPurgeIsDeleted(t *testing.T) {

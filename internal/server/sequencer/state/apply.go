@@ -18,7 +18,9 @@ type ApplyResult struct {
 }
 
 // unarchivedCommands change nothing that needs a checkpoint.
-var unarchivedCommands = []CommandKind{CommandBeginTerm, CommandPrepareCheckpoint, CommandCommitCheckpoint, CommandTrim, CommandRecordAge}
+var unarchivedCommands = []CommandKind{
+	CommandBeginTerm, CommandPrepareCheckpoint, CommandCommitCheckpoint, CommandTrim, CommandRecordAge, CommandRecordPurges,
+}
 
 // Apply is the only way to change s. After an error the sequencer must stop.
 func (s *State) Apply(store raftstore.Transaction, applied *Command) (result ApplyResult, err error) {
@@ -69,6 +71,8 @@ func (s *State) Apply(store raftstore.Transaction, applied *Command) (result App
 	case CommandRecordDamage:
 		s.Damage = applied.Damage
 		s.writeCheckpointState(store)
+	case CommandRecordPurges:
+		s.setFinishedPurges(store, applied.Purges)
 	case CommandTrim:
 		s.trimRows(store, applied)
 	case CommandRecordAge:

@@ -87,6 +87,7 @@ type Command struct {
 	Checkpoint    *checkpoint.Checkpoint
 	RestorePoints checkpoint.RestorePoints
 	Damage        checkpoint.Damage
+	Purges        cluster.Purges
 	Outage        checkpoint.Outage
 	// Cut, which ends at position, is the last that CommandTrim deletes, or 0.
 	Cut         uint64
@@ -191,6 +192,8 @@ func (m *Command) codeFields(c *codec.Coder) {
 	case CommandSetOutage:
 		codec.Uint(c, &m.RequestID)
 		m.Outage.Code(c)
+	case CommandRecordPurges:
+		m.Purges.Code(c)
 	case CommandTrim:
 		codec.Uint(c, &m.Cut)
 		codec.Uint(c, &m.Position)

@@ -33,6 +33,7 @@
 //     attempt's number; the last trimmed cut and its last position; the checkpoint of the last trim. The begun attempt
 //     is prepared if it has a marker number. docs/formats/archive.md defines a checkpoint and restore points.
 //   - "d": the archive's outage, as in command 51, and the number of the committed checkpoint at that command.
+//   - "p": the finished purges, as in command 53. Command 12 deletes it.
 //   - "b": the clock of ages in milliseconds, and a list of samples of (position, clock).
 //   - "o", attempt, shard: the floors, as a list of (segment, cut, running hash) of the live segments, ordered by ID.
 //     It is written for the begun attempt, and kept while that is the committed checkpoint.
@@ -84,6 +85,7 @@
 //     last covered segment ID, list of (shard, segment, tail, running hash) for those that were live then.
 //   - 51, set the archive's outage if its version is the next: request ID, version, whether it is active, whether an
 //     operator has accepted it.
+//   - 53, record the purges whose content is deleted from the archive: list of (generation, first position).
 //
 // Kinds 2, 4, 5 and 6 have 64 added if running hashes follow their fields: one for each tail, or one for the end.
 //

@@ -36,6 +36,7 @@ func (s *State) applyRestore(store raftstore.Transaction, restore *Command) erro
 		s.View.Anchor = cluster.Anchor{}
 	}
 	s.truncateRetention(store)
+	s.setFinishedPurges(store, nil) // the copy of the archive may be older
 	s.writeCounters(store)
 	s.writeRow(store, []byte{prefixView}, s.View)
 	s.setLoss(store, "")

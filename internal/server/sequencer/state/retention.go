@@ -46,8 +46,8 @@ func (s *State) LimitCollection(before uint64) uint64 {
 	return before
 }
 
-// PlanRetention returns the retention after a collection of the positions below before. If nothing more expires, its generation is
-// the current one. With purgesRestorePoints, no restore point may keep what that generation has removed.
+// PlanRetention returns the retention after a collection of the positions below before. It takes a new generation only if more expires,
+// or a purge needs one. With purgesRestorePoints, no restore point may keep what has expired.
 func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.Retention {
 	planned := s.View.Retention
 	oldest := max(s.LimitCollection(before), planned.Oldest)
@@ -58,17 +58,14 @@ func (s *State) PlanRetention(before uint64, purgesRestorePoints bool) cluster.R
 		}
 	}
 	slices.Sort(tagged)
-	// A redaction's purge may have kept restore points with collected history. Only a later generation starts another purge.
-	isPurged := planned.CoversPurge(cluster.Purge{Generation: planned.GetExpiryGeneration()})
-	needsGeneration := purgesRestorePoints && !isPurged && planned.PurgeGeneration == planned.Generation
-	if tagged = slices.Compact(tagged); oldest > max(planned.Oldest, 1) || !slices.Equal(tagged, planned.Tagged) || needsGeneration {
+	if tagged = slices.Compact(tagged); oldest > max(planned.Oldest, 1) || !slices.Equal(tagged, planned.Tagged) {
 		planned.Generation, planned.Oldest, planned.Tagged = planned.Generation+1, oldest, tagged
 		planned.Redactions = slices.DeleteFunc(slices.Clone(planned.Redactions), func(redaction cluster.Redaction) bool {
 			return planned.FindTree(redaction.From) > redaction.Head
 		})
 	}
-	if purgesRestorePoints && planned.PurgeGeneration < planned.Generation {
-		planned.AddPurge(cluster.Purge{Generation: planned.Generation})
+	if purgesRestorePoints {
+		planned.PurgeExpiredHistory()
 	}
 	return planned
 }

@@ -28,6 +28,8 @@ type State struct {
 	// Suspensions says which agents may not be opened.
 	Suspensions agents.Rules
 	Outage      RecordedOutage
+	// FinishedPurges are those whose content a deletion has removed from the archive.
+	FinishedPurges cluster.Purges
 
 	Terms TermTable
 	// Loss, unless empty, describes commits that the state lacks. Nothing is served until a restore clears it.

@@ -18,25 +18,26 @@ const minFormatVersion, formatVersion = 1, 4
 
 // The first byte of each key. Integers in keys are big-endian.
 const (
-	prefixCheckpoint    = 'a' // CheckpointState
-	prefixAges          = 'b' // AgeClock
-	prefixCut           = 'c' // cut number: protocol.Cut
-	prefixOutage        = 'd' // RecordedOutage
-	prefixTerm          = 'e' // term ID: the number of commands at its end
-	prefixFormat        = 'f' // formatVersion
-	prefixEvictions     = 'g' // EvictionCounters
-	prefixNewestSegment = 'h' // shard: its highest segment ID
-	prefixEvictedName   = 'i' // agent: the number of its log's eviction
-	prefixEvictedLog    = 'k' // eviction number: evictedLog. It must directly precede prefixLog.
-	prefixLog           = 'l' // log ID: Log
-	prefixCounters      = 'n' // counters
-	prefixTrimPositions = 'o' // attempt number, shard: TrimPositionList
-	prefixResult        = 'r' // ring index: requestResult
-	prefixSegment       = 's' // shard, segment ID: protocol.SegmentState
-	prefixTag           = 't' // name: position
-	prefixSuspensions   = 'u' // agents.Rules
-	prefixView          = 'v' // cluster.View
-	prefixLoss          = 'x' // state.loss, as its bytes
+	prefixCheckpoint     = 'a' // CheckpointState
+	prefixAges           = 'b' // AgeClock
+	prefixCut            = 'c' // cut number: protocol.Cut
+	prefixOutage         = 'd' // RecordedOutage
+	prefixTerm           = 'e' // term ID: the number of commands at its end
+	prefixFormat         = 'f' // formatVersion
+	prefixEvictions      = 'g' // EvictionCounters
+	prefixNewestSegment  = 'h' // shard: its highest segment ID
+	prefixEvictedName    = 'i' // agent: the number of its log's eviction
+	prefixEvictedLog     = 'k' // eviction number: evictedLog. It must directly precede prefixLog.
+	prefixLog            = 'l' // log ID: Log
+	prefixCounters       = 'n' // counters
+	prefixTrimPositions  = 'o' // attempt number, shard: TrimPositionList
+	prefixFinishedPurges = 'p' // cluster.Purges
+	prefixResult         = 'r' // ring index: requestResult
+	prefixSegment        = 's' // shard, segment ID: protocol.SegmentState
+	prefixTag            = 't' // name: position
+	prefixSuspensions    = 'u' // agents.Rules
+	prefixView           = 'v' // cluster.View
+	prefixLoss           = 'x' // state.loss, as its bytes
 )
 
 // integerRow is a row that holds one integer.
@@ -153,9 +154,10 @@ func Load(store raftstore.Reader, replayedCutLimit uint64) (*State, error) {
 	_, evictionsErr := readRow(store, []byte{prefixEvictions}, &s.EvictionCounters)
 	_, suspensionsErr := readRow(store, []byte{prefixSuspensions}, &s.Suspensions)
 	_, outageErr := readRow(store, []byte{prefixOutage}, &s.Outage)
+	_, purgesErr := readRow(store, []byte{prefixFinishedPurges}, &s.FinishedPurges)
 	loss, _, lossErr := store.Get([]byte{prefixLoss})
 	s.Loss = string(loss)
-	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr, suspensionsErr, outageErr,
+	err := errors.Join(viewErr, countersErr, evictionsErr, lossErr, checkpointErr, agesErr, suspensionsErr, outageErr, purgesErr,
 		scanPrefix(store, prefixTerm, func(termID []byte, count *integerRow) {
 			s.Terms.setTermEnd(protocol.CommitPoint{TermID: binary.BigEndian.Uint64(termID), CommandCount: uint64(*count)})
 		}),
