@@ -1,11 +1,13 @@
 package cluster
 
-// ComputeIndexerGeneration returns a number that grows whenever an indexer is added, promoted or removed.
+// ComputeIndexerGeneration returns a number that grows whenever an indexer or a resolver is added, promoted or removed.
 func (v *View) ComputeIndexerGeneration() (generation uint32) {
 	for index := range v.Nodes {
-		if node := &v.Nodes[index]; node.Role == Indexer && node.Removed {
+		switch node := &v.Nodes[index]; {
+		case node.Role != Indexer && node.Role != Resolver:
+		case node.Removed:
 			generation += 2
-		} else if node.Role == Indexer && !node.Spare {
+		case !node.Spare:
 			generation++
 		}
 	}

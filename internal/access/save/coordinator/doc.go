@@ -24,7 +24,8 @@
 // A query reports "durable" only if the change is known to be unpublished. Either the leader says that the sequence is
 // not cut, or every indexer lacks the change at a head that the leader has confirmed since that indexer's start and
 // since the last change of the indexers. An indexer without such a head announces its boot ID to the gateways, which
-// accept its denials for the changes that they append afterwards.
+// accept its denials for the changes that they append afterwards. Two log servers of one shard must also know of no
+// later indexers, because spares may have replaced those of the view behind a partition.
 //
 // # Gateways
 //

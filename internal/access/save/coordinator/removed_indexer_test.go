@@ -13,22 +13,46 @@ import (
 
 const laggingIndexer cluster.NodeID = 7
 
+var shardMembers = [cluster.ReplicaCount]cluster.NodeID{4, 5, 6}
+
 // newRemovalHarness returns the generation of a view with laggingIndexer, and a removed indexer that may have served more.
 func newRemovalHarness() (_ *harness, indexerGeneration uint32) {
 	h := newHarness()
 	view := h.config.Views.Get().Clone()
 	view.Version, view.Nodes = 2, append(view.Nodes,
 		cluster.Node{ID: laggingIndexer, Role: cluster.Indexer}, cluster.Node{ID: laggingIndexer + 1, Role: cluster.Indexer, Removed: true})
+	view.Shards = []cluster.Shard{{ID: 1, Members: shardMembers}}
 	h.config.Views.Update(view)
 	return h, view.ComputeIndexerGeneration()
 }
 
-// queryDeniedChange starts a query of a change that the peer gateway reports as durable.
+// queryDeniedChange starts a query of a change that the peer gateway reports as durable. Two log servers have the gateway's view.
 func (h *harness) queryDeniedChange(denial protocol.ChangeState) {
+	generation := h.config.Views.Get().ComputeIndexerGeneration()
+	h.queryWithLogServers(denial, generation, generation)
+}
+
+func (h *harness) queryWithLogServers(denial protocol.ChangeState, memberGenerations ...uint32) {
 	h.Start(h.now, &Call{Kind: GetReceipt, Agent: "agent", Sequence: 1, Timeout: time.Minute})
 	denial.Nonce = findLastSent[*protocol.QueryChange](h).Nonce
 	h.deliverMessage(peerGateway, &protocol.ChangeState{Nonce: denial.Nonce, Outcome: durableOutcome})
 	h.deliverMessage(laggingIndexer, &denial)
+	for index, generation := range memberGenerations {
+		h.deliverMessage(shardMembers[index], &protocol.ChangeState{Nonce: denial.Nonce, IndexerGeneration: generation})
+	}
+}
+
+func TestDenialsCountOnlyIfTwoLogServersKnowNoLaterIndexer(t *testing.T) {
+	_, current := newRemovalHarness()
+	for _, test := range []struct {
+		memberGenerations  []uint32
+		expectedEventCount int
+	}{{nil, 0}, {[]uint32{current}, 0}, {[]uint32{current, current + 1, current + 1}, 0}, {[]uint32{current, current - 1}, 1}} {
+		h, _ := newRemovalHarness()
+		h.queryWithLogServers(protocol.ChangeState{IndexerGeneration: current}, test.memberGenerations...)
+		h.advanceTime(4 * writer.RequestTimeout)
+		require.Len(t, h.events, test.expectedEventCount, test.memberGenerations)
+	}
 }
 
 func TestQueryWaitsForTheLeaderAlthoughEveryIndexerLacksTheChange(t *testing.T) {

@@ -15,7 +15,10 @@ import (
 
 // A repair only starts drains, so the proofs that end them keep it from discarding data. journal/repair.md has the reasons for its rules.
 
-var errBudgetExhausted = errors.New("other repairs are under way")
+var (
+	errBudgetExhausted = errors.New("other repairs are under way")
+	errMayBeServing    = errors.New("it may still answer queries behind a partition")
+)
 
 // Repairer compares the nodes' health and zones with the intended placement, and drains the nodes that are failed or misplaced.
 type Repairer struct {
@@ -93,13 +96,13 @@ func (r *Repairer) listFailedNodes() (failed []cluster.Node) {
 	return failed
 }
 
-// ListBlockedReplacements yields each failed shard member and voter that no spare can replace, with the cause.
+// ListBlockedReplacements yields each failed node whose replacement has to wait, with the cause. Only a shard member or a voter needs a spare.
 func (r *Repairer) ListBlockedReplacements(yield func(cluster.Node, error) bool) {
 	for _, node := range r.listFailedNodes() {
-		if node.Role != cluster.LogServer && node.Role != cluster.Sequencer {
+		err := r.planMove(&repairPlan{view: r.State.View}, node)
+		if node.Role != cluster.LogServer && node.Role != cluster.Sequencer && !errors.Is(err, errMayBeServing) {
 			continue
 		}
-		err := r.planMove(&repairPlan{view: r.State.View}, node)
 		if shard, _ := r.State.View.FindShardOf(node.ID); err != nil {
 			if wait := r.guard.getLastWait(abandonment{retiredShard: shard.ID}); wait != "" {
 				err = fmt.Errorf("%w; the retirement of shard %d waits for %s", err, shard.ID, wait)
@@ -132,6 +135,7 @@ func (r *Repairer) planMove(plan *repairPlan, leaving cluster.Node) (err error) 
 		if leaving.Role == cluster.Aggregator {
 			markRemoved(view, leaving.ID)
 		} else {
+			err = cmp.Or(err, r.checkViewReachesQueries())
 			view.Drains = append(view.Drains, cluster.Drain{Node: leaving.ID})
 		}
 	}
@@ -140,6 +144,22 @@ func (r *Repairer) planMove(plan *repairPlan, leaving cluster.Node) (err error) 
 		plan.view, plan.moves = view, append(plan.moves, move{leaving.ID, spare})
 	}
 	return err
+}
+
+// checkViewReachesQueries fails if a query without a leader could miss the next view: it asks every indexer, and a quorum of any shard.
+func (r *Repairer) checkViewReachesQueries() error {
+	view := r.State.View
+	isSilent := func(id cluster.NodeID) bool { return !r.Peers.GetPeer(id).IsUp(r.Now) }
+	if _, running := partitionNodes(view.ListActiveNodes(cluster.Indexer), isSilent); len(running) > 0 {
+		return nil
+	}
+	for _, shard := range view.Shards {
+		if silent, _ := partitionNodes(view.ListShardServers(shard.ID), isSilent); len(silent) >= cluster.Quorum {
+			return fmt.Errorf("%w, with all indexers and %s; start those log servers or an indexer, or remove them",
+				errMayBeServing, r.FormatNodeNames(silent))
+		}
+	}
+	return nil
 }
 
 // mayShrink reports whether the other indexers should take the slots of one that is down, and has no spare.

@@ -86,6 +86,20 @@ func TestKnownIssueAcceptedLossWithoutAnArchiveBlocksIndexerRemovals(t *testing.
 	require.Contains(t, h.listProblems(), "waits for a log server of shard 1 to hold all its records")
 }
 
+func TestIndexersAreNotReplacedWhileAQuorumOfAShardIsCutOffWithThem(t *testing.T) {
+	h := newHarness(t, 1)
+	h.addSpare("indexer-9", "")
+	returning := h.heartbeats[serverA]
+	for _, id := range []cluster.NodeID{indexerID, serverA, serverB} {
+		h.stopNode(id)
+	}
+	h.advanceTime(2 * h.replaceAfter)
+	require.False(t, h.views.Get().IsReplaced(indexerID))
+	require.Contains(t, h.listProblems(), "indexer-1 cannot be replaced: it may still answer queries behind a partition")
+	h.heartbeats[serverA] = returning
+	h.waitUntil("the indexer is replaced", func() bool { return h.views.Get().IsReplaced(indexerID) })
+}
+
 func TestFullIndexerIsNotReplacedDuringAHold(t *testing.T) {
 	h := newArchiveHarness(t, 2, controller.Limits{})
 	h.backUp(3)

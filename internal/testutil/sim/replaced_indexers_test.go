@@ -11,11 +11,14 @@ import (
 	"github.com/civet-labs/cutlog/internal/deploy/clusterfile"
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
-// Spares replace the indexers behind a partition. The gateway on their side takes their denials as proof that nobody has the outcome.
-func TestKnownIssueReplacedIndexersDenyAPublishedChange(t *testing.T) {
+var replacedIndexerMutations = []mutation{
+	{"lookup: the view is taken for current", coordinatorDirectory + "lookup.go", " && l.isViewCurrent()", ""},
+}
+
+// Spares replace the indexers behind a partition. For the gateway on their side, their denials are no proof that nobody has the outcome.
+func TestReplacedIndexersCannotDenyAPublishedChange(t *testing.T) {
 	counts := clusterfile.Counts{LogServers: 3, Sequencers: 3, Aggregators: 1, Indexers: 2, SpareIndexers: 2, Gateways: 2}
 	var lastQuery *request
 	_, err := runSeed(1, nil, func(s *simulation) {
@@ -54,8 +57,6 @@ func TestKnownIssueReplacedIndexersDenyAPublishedChange(t *testing.T) {
 		query.WaitsForOutcome = false
 		lastQuery = runCall(gateways[0], query, nil)
 	})
-	if err != nil {
-		require.ErrorContains(t, err, "got a durable receipt, but the outcome of sequence 2 was reported before it began")
-	}
-	knownissue.ExpectFailure(t, lastQuery.outcome.Status != change.StatusDurable, "the query gets the outcome, or unavailable", err)
+	require.NoError(t, err)
+	require.NotEqual(t, change.StatusDurable, lastQuery.outcome.Status)
 }
