@@ -10,7 +10,7 @@
 | A corrupt pin | The same, and the pin could not be released. | Its key has the checkpoint's number. The objects of that attempt and of earlier ones stay. It blocks only a purge, whose wait names the object. |
 | A restore point without its manifest | Nothing was deleted until the point expired, which is 7 days for a backup. | The same rule: a checkpoint names no object of a later attempt. |
 
-**The late upload is narrowed, not prevented.** It can hold the secret for about 20 s. S3 refuses a signature that is 15 minutes old, which sets the period.
+**The late upload was narrowed here, and [prevented later](late-upload-restored-a-secret.md).** Without `If-Match` it can hold the secret for about 20 s. S3 refuses a signature that is 15 minutes old, which sets the period.
 A request that arrives later still is deleted by the hourly deletion.
 
 **Rejected.** Leaving an empty object at each deleted key would make the late request fail its condition, but not for a key that no listing has shown.

@@ -25,12 +25,26 @@ func (s *S3) Create(ctx context.Context, key string, data []byte) error {
 	if err := s.probeConditions(ctx); err != nil {
 		return s.convertError("create", key, err)
 	}
+	if ctx.Value(placeholderKey{}) != nil && !s.lacksIfMatch.Load() {
+		return s.createOverPlaceholder(ctx, key, data)
+	}
+	_, err := s.createObject(ctx, key, data)
+	return err
+}
+
+// createObject returns no entityTag if the response with it was lost.
+func (s *S3) createObject(ctx context.Context, key string, data []byte) (entityTag string, _ error) {
 	digest := md5.Sum(data)
-	entityTag, tryCount, err := s.putObject(ctx, key, data, digest)
+	entityTag, tryCount, err := s.putObject(ctx, key, data, digest, makeCreationOptions())
 	if tryCount > 1 && minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		// An earlier try may have created the object.
-		return s.compareObject(ctx, key, data, err)
+		return "", s.compareObject(ctx, key, data, err)
 	}
+	return entityTag, s.confirmUpload(ctx, key, data, digest, entityTag, err)
+}
+
+// confirmUpload takes the result of putObject.
+func (s *S3) confirmUpload(ctx context.Context, key string, data []byte, digest [md5.Size]byte, entityTag string, err error) error {
 	// With some kinds of encryption the ETag is no MD5.
 	if err != nil || strings.EqualFold(entityTag, hex.EncodeToString(digest[:])) || s.probeDigests(ctx) {
 		return s.convertError("create", key, err)
@@ -65,10 +79,16 @@ func (r progressReader) Read(buffer []byte) (int, error) {
 	return r.ReadSeeker.Read(buffer)
 }
 
-func (s *S3) putObject(ctx context.Context, key string, data []byte, digest [md5.Size]byte) (entityTag string, tryCount int, err error) {
-	// The signature covers Content-MD5, so a second hash of data would add nothing.
-	options := minio.PutObjectOptions{DisableContentSha256: true}
+func makeCreationOptions() (options minio.PutObjectOptions) {
 	options.SetMatchETagExcept("*")
+	return options
+}
+
+func (s *S3) putObject(
+	ctx context.Context, key string, data []byte, digest [md5.Size]byte, options minio.PutObjectOptions,
+) (entityTag string, tryCount int, err error) {
+	// The signature covers Content-MD5, so a second hash of data would add nothing.
+	options.DisableContentSha256 = true
 	err = s.runWithStallTimeout(ctx, len(data), uploadStallTimeout, func(ctx context.Context, recordProgress func()) error {
 		tryCount++
 		upload, err := s.client.PutObject(ctx, s.bucket, s.prefix+key, progressReader{bytes.NewReader(data), recordProgress}, int64(len(data)),
@@ -83,7 +103,7 @@ func (s *S3) putObject(ctx context.Context, key string, data []byte, digest [md5
 func (s *S3) probeConditions(ctx context.Context) error {
 	for tryCount := 0; !s.checksConditions.Load(); tryCount++ {
 		data := []byte(conditionProbeKey)
-		_, _, err := s.putObject(ctx, conditionProbeKey, data, md5.Sum(data))
+		_, _, err := s.putObject(ctx, conditionProbeKey, data, md5.Sum(data), makeCreationOptions())
 		switch status := minio.ToErrorResponse(err).StatusCode; {
 		case status == http.StatusPreconditionFailed:
 			s.checksConditions.Store(true)
@@ -99,7 +119,7 @@ func (s *S3) probeConditions(ctx context.Context) error {
 // probeDigests reports whether the service refuses an upload that contradicts its Content-MD5. A success then confirms the bytes.
 func (s *S3) probeDigests(ctx context.Context) bool {
 	if !s.checksDigests.Load() {
-		_, _, err := s.putObject(ctx, digestProbeKey, []byte(digestProbeKey), md5.Sum(nil))
+		_, _, err := s.putObject(ctx, digestProbeKey, []byte(digestProbeKey), md5.Sum(nil), makeCreationOptions())
 		if minio.ToErrorResponse(err).Code == "BadDigest" {
 			s.checksDigests.Store(true)
 		}

@@ -137,21 +137,33 @@ func (s *S3) addVersion(key string, added objectVersion) {
 
 func (s *S3) putObject(writer http.ResponseWriter, request *http.Request, key string, data []byte) {
 	digest := md5.Sum(data)
-	switch _, exists := s.findObject(key); {
+	stored, exists := s.findObject(key)
+	switch expectedTag := request.Header.Get("If-Match"); {
+	case expectedTag != "" && !exists && !s.IgnoresConditions:
+		WriteError(writer, http.StatusNotFound, "NoSuchKey")
+	case expectedTag != "" && expectedTag != s.computeETag(stored) && !s.IgnoresConditions:
+		WriteError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
 	case exists && request.Header.Get("If-None-Match") == "*" && !s.IgnoresConditions:
 		WriteError(writer, http.StatusPreconditionFailed, "PreconditionFailed")
 	case request.Header.Get("Content-MD5") != base64.StdEncoding.EncodeToString(digest[:]) && !s.IgnoresDigests:
 		WriteError(writer, http.StatusBadRequest, "BadDigest")
 	default:
-		if s.addVersion(key, objectVersion{data: data}); s.HasOpaqueETags {
-			digest[0]++
-		}
-		writer.Header().Set("ETag", fmt.Sprintf(`"%x"`, digest))
+		s.addVersion(key, objectVersion{data: data})
+		writer.Header().Set("ETag", s.computeETag(data))
 	}
+}
+
+func (s *S3) computeETag(data []byte) string {
+	digest := md5.Sum(data)
+	if s.HasOpaqueETags {
+		digest[0]++
+	}
+	return fmt.Sprintf(`"%x"`, digest)
 }
 
 func (s *S3) getObject(writer http.ResponseWriter, request *http.Request, key string) {
 	if data, exists := s.findObject(key); exists {
+		writer.Header().Set("ETag", s.computeETag(data))
 		http.ServeContent(writer, request, "", time.Now(), bytes.NewReader(data))
 	} else {
 		WriteError(writer, http.StatusNotFound, "NoSuchKey")

@@ -1,31 +1,16 @@
 package sequencing
 
 import (
-	"errors"
-	"io/fs"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/server/sequencer/checkpoints"
-	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
-
-// A retry has stored the object. The first request arrives after the purge, when its key is free again.
-func TestKnownIssueLateUploadRestoresARedactedObject(t *testing.T) {
-	h := newArchiveHarness(t, 1, controller.Limits{})
-	key := h.findStateKey(h.backUp(2))
-	data := h.bucket.GetObjects()[key]
-	h.startRedaction(1)
-	h.waitForPurge()
-	require.NotEqual(t, data, h.bucket.GetObjects()[key])
-	err := h.bucket.Create(t.Context(), key, data)
-	knownissue.ExpectFailure(t, errors.Is(err, fs.ErrExist), "the archive refuses the late upload", err)
-}
 
 // Both clusters have the same rows, history ID and archive, as after a snapshot of the volumes that followed the bootstrap.
 func TestKnownIssueCopyTakesTheArchiveFromItsRunningOriginal(t *testing.T) {
