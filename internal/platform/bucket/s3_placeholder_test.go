@@ -39,7 +39,8 @@ func TestS3ReplacesAPlaceholderAfterALostResponse(t *testing.T) {
 
 func TestS3WorksWithoutIfMatch(t *testing.T) {
 	t.Parallel()
-	for status, code := range map[int]string{http.StatusNotImplemented: "NotImplemented", http.StatusPreconditionFailed: "PreconditionFailed"} {
+	codes := map[int]string{http.StatusNotImplemented: "NotImplemented", http.StatusPreconditionFailed: "PreconditionFailed"}
+	for status, code := range codes {
 		var refusalCount atomic.Int32
 		mock := &buckettest.S3{Intercept: func(writer http.ResponseWriter, request *http.Request) bool {
 			isRefused := request.Header.Get("If-Match") != ""

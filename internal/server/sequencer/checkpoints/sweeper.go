@@ -13,7 +13,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 )
 
-// Unless bucket.WithPlaceholder prevents it, an abandoned upload can arrive after a purge, until S3 refuses its signature as 15 minutes old.
+// Without placeholders, an abandoned upload can arrive after a purge, until S3 refuses its signature as 15 minutes old.
 // So the deletion is repeated for the interval between restore points, divided by lateUploadDivisor.
 const lateUploadDivisor = 3
 

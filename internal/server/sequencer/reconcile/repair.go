@@ -96,7 +96,7 @@ func (r *Repairer) listFailedNodes() (failed []cluster.Node) {
 	return failed
 }
 
-// ListBlockedReplacements yields each failed node whose replacement has to wait, with the cause. Only a shard member or a voter needs a spare.
+// ListBlockedReplacements yields each failed node that cannot be replaced, with the cause. Only shard members and voters need spares.
 func (r *Repairer) ListBlockedReplacements(yield func(cluster.Node, error) bool) {
 	for _, node := range r.listFailedNodes() {
 		err := r.planMove(&repairPlan{view: r.State.View}, node)

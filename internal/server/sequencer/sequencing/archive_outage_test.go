@@ -110,5 +110,5 @@ func TestReplacedNodeKeepsItsDataDuringAnOutage(t *testing.T) {
 	h.backUp(3)
 	require.True(t, h.replaceIndexer())
 	h.startArchiveOutage(func() { h.failArchiveRequests(buckettest.ErrInjected) })
-	require.ErrorContains(t, h.submitRejoin(indexerID, protocol.WitnessReport{}), "its rejoin waits for the end of the archive's outage")
+	require.ErrorContains(t, h.submitRejoin(protocol.WitnessReport{}), "its rejoin waits for the end of the archive's outage")
 }

@@ -26,8 +26,8 @@ func (h *harness) replaceIndexer() (isRemoved bool) {
 	return h.isRemoved(indexerID)
 }
 
-func (h *harness) submitRejoin(id cluster.NodeID, seen protocol.WitnessReport) error {
-	replaced, _ := h.views.Get().FindNode(id)
+func (h *harness) submitRejoin(seen protocol.WitnessReport) error {
+	replaced, _ := h.views.Get().FindNode(indexerID)
 	return h.submit((*Machine).RejoinNode, protocol.ControlRequest{Nodes: []cluster.Node{replaced}, Witness: seen})
 }
 
@@ -116,10 +116,10 @@ func TestReplacedNodeKeepsItsDataDuringAHold(t *testing.T) {
 	require.True(t, h.replaceIndexer())
 	mounted := h.bucket
 	h.unmountArchive(5)
-	require.ErrorContains(t, h.submitRejoin(indexerID, protocol.WitnessReport{}), "its rejoin waits for an intact archive")
+	require.ErrorContains(t, h.submitRejoin(protocol.WitnessReport{}), "its rejoin waits for an intact archive")
 	h.bucket = mounted
 	h.waitUntil("the hold ends", func() bool { return !h.isTrimmingHeld() })
-	require.NoError(t, h.submitRejoin(indexerID, protocol.WitnessReport{}))
+	require.NoError(t, h.submitRejoin(protocol.WitnessReport{}))
 }
 
 func TestRejoinOfTheSoleWitnessRevealsLostCommits(t *testing.T) {
@@ -129,7 +129,7 @@ func TestRejoinOfTheSoleWitnessRevealsLostCommits(t *testing.T) {
 	historyID, progress, _ := h.waitForLeader().GetCommits()
 	seen := protocol.WitnessReport{HistoryID: historyID, Point: progress.Last}
 	seen.Point.TermID++
-	require.ErrorContains(t, h.submitRejoin(indexerID, seen), "may have lost commits")
+	require.ErrorContains(t, h.submitRejoin(seen), "may have lost commits")
 	h.advanceTime(time.Second)
 	require.Contains(t, h.getTakeoverWait(), "the sequencers have lost commits")
 	require.True(t, h.views.Get().IsReplaced(indexerID))

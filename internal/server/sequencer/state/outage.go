@@ -33,7 +33,8 @@ func (s *State) HasOutageUpdate() bool {
 
 // PlanOutage returns the command for the next version of s.Outage.
 func (s *State) PlanOutage(isActive, isAccepted bool) *Command {
-	return &Command{Kind: CommandSetOutage, Outage: checkpoint.Outage{Version: s.Outage.Version + 1, IsActive: isActive, IsAccepted: isAccepted}}
+	next := checkpoint.Outage{Version: s.Outage.Version + 1, IsActive: isActive, IsAccepted: isAccepted}
+	return &Command{Kind: CommandSetOutage, Outage: next}
 }
 
 func (s *State) setOutage(store raftstore.Transaction, next checkpoint.Outage) *apierror.Error {
