@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -21,6 +22,13 @@ const (
 	// searchHedgeDelay is long, because another member may first have to build its filters.
 	searchHedgeDelay = time.Second
 )
+
+// ListSearchMembers returns the members that own slots, which lie in one range, in the order in which a search asks them.
+func ListSearchMembers(view *cluster.View, slots cluster.SlotSet) []cluster.NodeID {
+	members := view.GetSlotOwner(slots.GetFirst()).Members
+	offset := int(slots.GetFirst()) / SearchRangeSize % max(len(members), 1)
+	return slices.Concat(members[offset:], members[:offset])
+}
 
 // SearchFiles asks for the matches of Query in Slots at a published position.
 type SearchFiles struct {

@@ -39,7 +39,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.ConfirmLeaderOutage, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Node),
 		newCallRule(protocol.ReadTreeCall, auth.Node), newCallRule(protocol.ReadDifferencesCall, auth.Node),
 		newCallRule(protocol.VerifyContentCall, auth.Node), newCallRule(protocol.WaitForTurnCall, auth.Node),
-		newCallRule(protocol.SearchFilesCall, auth.Node),
+		newCallRule(protocol.SearchFilesCall, auth.Node), newCallRule(protocol.ListDirectoriesCall, auth.Node),
 	},
 	cluster.Indexer: {
 		newCallRule(protocol.ReadStateCall, auth.Reader), newCallRule(protocol.ReadFilesCall, auth.Reader),
@@ -52,7 +52,7 @@ var callRulesByRole = map[cluster.Role][]callRule{
 		newCallRule(protocol.FollowHistoryCall, auth.Reader), newCallRule(protocol.FollowBlocksCall, auth.Node),
 		newCallRule(protocol.ReadBlocksCall, auth.Node), newCallRule(protocol.ReadResolverStateCall, auth.Node),
 		newCallRule(protocol.ListAgents, auth.Reader), newCallRule(protocol.ReadAgentPage, auth.Node),
-		newCallRule(protocol.ReadResolverStatisticsCall, auth.Node),
+		newCallRule(protocol.ReadResolverStatisticsCall, auth.Node), newCallRule(protocol.ListDirectoriesCall, auth.Reader),
 	},
 	cluster.Sequencer: {
 		newCallRule(protocol.GetStatus, auth.Reader), newCallRule(protocol.GetTag, auth.Reader),

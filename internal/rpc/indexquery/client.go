@@ -29,10 +29,14 @@ type Client struct {
 	// findRelay is nil outside a gateway.
 	findRelay FindRelayFunc
 	isRepeat  bool
+	// listings is shared by all copies, and nil with a node.
+	listings *listingBatcher
 }
 
 // NewClient returns a client of all the indexers in the dialer's view.
-func NewClient(dialer *transport.Dialer) *Client { return &Client{dialer: dialer} }
+func NewClient(dialer *transport.Dialer) *Client {
+	return &Client{dialer: dialer, listings: &listingBatcher{maxDelay: maxBatchDelay}}
+}
 
 // NewNodeClient returns a client of one indexer. It neither hedges nor retries.
 func NewNodeClient(dialer *transport.Dialer, node cluster.NodeID) *Client {
@@ -65,10 +69,19 @@ var anyIndexer = transport.TargetRole(cluster.Indexer)
 func callTarget[Request, Response any](
 	ctx context.Context, c *Client, target transport.Target, call protocol.Call[Request, Response], request *Request,
 ) (*Response, error) {
+	response, _, err := callAnyNode(ctx, c, target, call, request)
+	return response, err
+}
+
+// callAnyNode is callTarget, and also returns the node that has responded.
+func callAnyNode[Request, Response any](
+	ctx context.Context, c *Client, target transport.Target, call protocol.Call[Request, Response], request *Request,
+) (*Response, cluster.NodeID, error) {
 	if c.node != 0 {
-		return transport.CallNode(ctx, c.dialer, c.node, call, request)
+		response, err := transport.CallNode(ctx, c.dialer, c.node, call, request)
+		return response, c.node, err
 	}
-	response, _, err := transport.Call(ctx, c.dialer, target, call, request)
+	response, node, err := transport.Call(ctx, c.dialer, target, call, request)
 	if _, isCoded := errors.AsType[*apierror.Error](err); err != nil && !isCoded {
 		message := "no indexer responded to " + call.Name
 		if call.ID == protocol.FollowHistoryCall.ID {
@@ -76,7 +89,7 @@ func callTarget[Request, Response any](
 		}
 		err = fmt.Errorf("%w: %w", apierror.New(apierror.Unavailable, "%s", message), err)
 	}
-	return response, err
+	return response, node, err
 }
 
 // getValue returns the zero value after an error.

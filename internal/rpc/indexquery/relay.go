@@ -35,12 +35,15 @@ func (c *Client) selectTarget(destination route) transport.Target {
 		listNodes := func(view *cluster.View) []cluster.NodeID { return append(destination.listMembers(view), gateways...) }
 		return transport.Target{ListNodes: listNodes, Preferred: slices.Max(gateways)}
 	}
-	return transport.Target{ListNodes: destination.listMembers, Preferred: destination.preferred}
+	return transport.Target{ListNodes: destination.listMembers, IsOrdered: destination.lastMember != nil}
 }
 
 // RegisterRelayCalls makes a gateway forward the reads of other gateways. It sends them only to indexers, so none can loop.
 func RegisterRelayCalls(calls *transport.CallServer, dialer *transport.Dialer) {
 	registerRelayCall(calls, dialer, protocol.ReadTreeCall, func(request *protocol.ReadTree) cluster.SlotSet { return request.Slots })
+	registerRelayCall(calls, dialer, protocol.ListDirectoriesCall, func(request *protocol.ListDirectories) cluster.SlotSet {
+		return request.Slots
+	})
 	registerRelayCall(calls, dialer, protocol.ReadDifferencesCall, func(request *protocol.ReadDifferences) cluster.SlotSet {
 		return request.Slots
 	})

@@ -16,8 +16,9 @@ var errRedirected = errors.New("the slots have another owner")
 type route struct {
 	slots       cluster.SlotSet
 	viewVersion uint64
-	// preferred, if not 0, is the member to ask first.
-	preferred cluster.NodeID
+	// lastMember, if not nil, makes calls ask the members in the order of a search, whichever is nearer or was late.
+	// It receives the member that has responded, which the next call asks first.
+	lastMember *cluster.NodeID
 }
 
 // planRoutes splits slots by their owners.
@@ -35,7 +36,14 @@ func (c *Client) planRoutes(slots cluster.SlotSet) (routes []route) {
 }
 
 func (r route) listMembers(view *cluster.View) []cluster.NodeID {
-	return slices.Clone(view.GetSlotOwner(r.slots.GetFirst()).Members)
+	if r.lastMember == nil {
+		return slices.Clone(view.GetSlotOwner(r.slots.GetFirst()).Members)
+	}
+	members := protocol.ListSearchMembers(view, r.slots)
+	if index := slices.Index(members, *r.lastMember); index > 0 {
+		members[0], members[index] = members[index], members[0]
+	}
+	return members
 }
 
 // callOwner sends a request that embeds protocol.SlotRequest along destination.
@@ -47,9 +55,12 @@ func callOwner[Request, Response any, RequestPointer interface {
 	GetSlotResponse() *protocol.SlotResponse
 }](ctx context.Context, c *Client, destination route, call protocol.Call[Request, Response], request RequestPointer) (*Response, error) {
 	request.GetSlotRequest().ViewVersion = destination.viewVersion
-	response, err := callTarget(ctx, c, c.selectTarget(destination), call, request)
+	response, member, err := callAnyNode(ctx, c, c.selectTarget(destination), call, request)
 	if err != nil {
 		return nil, err
+	}
+	if destination.lastMember != nil {
+		*destination.lastMember = member
 	}
 	if view := ResponsePointer(response).GetSlotResponse().NewView; view != nil {
 		c.dialer.Views.Update(view)

@@ -44,6 +44,10 @@ func startMovingCluster(t *testing.T, groupCount int, paths []string) *movingClu
 			func(_ context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
 				return c.readTree(index, request), nil
 			})
+		transport.HandleCall(node.Calls, protocol.ListDirectoriesCall, auth.Reader,
+			func(_ context.Context, request *protocol.ListDirectories) (*protocol.DirectoryPages, error) {
+				return c.listDirectories(index, request), nil
+			})
 		transport.HandleCall(node.Calls, protocol.ReadFilesCall, auth.Reader,
 			func(_ context.Context, request *protocol.ReadFiles) (*protocol.Files, error) {
 				return c.readFiles(index, request), nil
@@ -75,7 +79,8 @@ func (c *movingCluster) readTree(groupIndex int, request *protocol.ReadTree) *pr
 		c.splitCount.Add(1)
 	}
 	for _, path := range c.paths {
-		if page.NewView == nil && page.After == "" && path > request.After && request.Slots.Contains(cluster.GetPathSlot(path)) {
+		if page.NewView == nil && page.After == "" && path > request.After && change.HasPrefix(path, request.Prefix) &&
+			request.Slots.Contains(cluster.GetPathSlot(path)) {
 			if page.Files = append(page.Files, protocol.StoredFile{Entry: change.Entry{Path: path}}); len(page.Files) == pageLength {
 				page.After = path
 			}

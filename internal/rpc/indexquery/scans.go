@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
@@ -36,6 +34,10 @@ const listingDivisor = 8
 // ComputeListingBytes is ComputeScanBytes for ListDirectory.
 func ComputeListingBytes(view *cluster.View) int { return ComputeScanBytes(view) / listingDivisor }
 
+func computeListingPageBytes(pageBytes uint32) uint32 {
+	return min(pageBytes, protocol.MaxScanPageBytes) / listingDivisor
+}
+
 // computePageBytes returns r's share of maxScanBytes.
 func (r route) computePageBytes() uint32 {
 	return uint32(r.slots.Len() * (maxScanBytes / cluster.SlotCount))
@@ -49,6 +51,16 @@ type scan[T any] struct {
 	getPath   func(*T) string
 	// isByRange has one cursor for each part of splitByRange, from the first page on.
 	isByRange bool
+	// fetchFirstPages, if not nil, returns routes that cover all slots, with the pages that need no fetchPage.
+	fetchFirstPages func(context.Context) ([]firstPage[T], error)
+}
+
+// firstPage has, with isFetched, the results of the first fetchPage of a route.
+type firstPage[T any] struct {
+	route
+	isFetched bool
+	elements  []T
+	through   string
 }
 
 // scanCursor has the rest of the current page of some slots of one group.
@@ -84,13 +96,35 @@ func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T]) *scan
 func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
 	routes := s.client.planRoutes(slots)
 	if s.isByRange {
-		routes = s.client.splitByRange(routes)
+		routes = splitByRange(routes)
 	}
 	for _, destination := range routes {
 		cursor := &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), isContinued: s.isByRange, after: after}
 		cursors = append(cursors, s.startCursor(fetches, cursor))
 	}
 	return cursors
+}
+
+// openFirstCursors is openCursors for all slots.
+func (s scan[T]) openFirstCursors(fetches prefetcher[T]) (cursors []*scanCursor[T], err error) {
+	if s.fetchFirstPages == nil {
+		return s.openCursors(fetches, cluster.AllSlots, s.client.startAfter), nil
+	}
+	var firstPages []firstPage[T]
+	err = s.client.runWithPageTimeout(fetches.ctx, func(ctx context.Context) (err error) {
+		firstPages, err = s.fetchFirstPages(ctx)
+		return err
+	})
+	for _, first := range firstPages {
+		if !first.isFetched {
+			cursors = append(cursors, s.openCursors(fetches, first.slots, "")...)
+		} else if len(first.elements) > 0 || first.through != "" {
+			pages := make(chan fetchedPage[T], 1)
+			pages <- fetchedPage[T]{elements: first.elements}
+			cursors = append(cursors, &scanCursor[T]{route: first.route, pageBytes: first.computePageBytes(), pages: pages, after: first.through})
+		}
+	}
+	return cursors, err
 }
 
 // openSuccessors continues after the page of first. It returns the bytes that it has acquired from splitBudget.
@@ -122,8 +156,13 @@ func (s scan[T]) iterate(ctx context.Context) iter.Seq2[T, error] {
 		var splitBytes int64
 		defer func() { splitBudget.Release(splitBytes) }()
 		var ready []*scanCursor[T]
+		awaited, err := s.openFirstCursors(fetches)
+		if err != nil {
+			yield(*new(T), err)
+			return
+		}
 		// An element is yielded only while no group's page is awaited.
-		for awaited := s.openCursors(fetches, cluster.AllSlots, s.client.startAfter); len(awaited)+len(ready) > 0; {
+		for len(awaited)+len(ready) > 0 {
 			var cursor *scanCursor[T]
 			if len(awaited) > 0 {
 				cursor, awaited = awaited[0], awaited[1:]
@@ -163,82 +202,4 @@ func (s scan[T]) yieldRun(cursor *scanCursor[T], others []*scanCursor[T], yield 
 		cursor.elements = cursor.elements[1:]
 	}
 	return true
-}
-
-// ReadTree yields the files under the directory prefix at a published position, in byte order.
-func (c *Client) ReadTree(ctx context.Context, position uint64, prefix string, withContent bool) iter.Seq2[protocol.StoredFile, error] {
-	return c.scanTree(ctx, protocol.ReadTree{Position: position, Prefix: prefix, WithContent: withContent})
-}
-
-// ListDirectory yields what is directly inside directory at a published position, in byte order. A subdirectory has only a Path.
-func (c *Client) ListDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[protocol.StoredFile, error] {
-	if !protocol.HasSubdirectoryRows(directory) {
-		return c.listDeepDirectory(ctx, position, directory)
-	}
-	return c.scanTree(ctx, protocol.ReadTree{Position: position, Prefix: directory, OnlyChildren: true})
-}
-
-// listDeepDirectory derives the subdirectories from the files below them. It has to sort, because "a.b" precedes "a/b" but follows "a".
-func (c *Client) listDeepDirectory(ctx context.Context, position uint64, directory string) iter.Seq2[protocol.StoredFile, error] {
-	return func(yield func(protocol.StoredFile, error) bool) {
-		children := map[string]protocol.StoredFile{}
-		for file, err := range c.ReadTree(ctx, position, directory, false) {
-			if err != nil {
-				yield(file, err)
-				return
-			}
-			if name, _, isNested := strings.Cut(file.Path[len(directory)+1:], "/"); isNested {
-				file.Entry = change.Entry{Path: file.Path[:len(directory)+1+len(name)]}
-			}
-			children[file.Path] = file
-		}
-		for _, path := range slices.Sorted(maps.Keys(children)) {
-			if path > c.startAfter && !yield(children[path], nil) {
-				return
-			}
-		}
-	}
-}
-
-func (c *Client) scanTree(ctx context.Context, whole protocol.ReadTree) iter.Seq2[protocol.StoredFile, error] {
-	fetchPage := func(ctx context.Context, destination route, after string, pageBytes uint32) ([]protocol.StoredFile, string, error) {
-		request := whole
-		if request.Slots, request.After, request.MaxPageBytes = destination.slots, after, pageBytes; request.OnlyChildren {
-			request.MaxPageBytes = min(pageBytes, protocol.MaxScanPageBytes) / listingDivisor
-		}
-		page, err := callOwner(ctx, c, destination, protocol.ReadTreeCall, &request)
-		if err != nil {
-			return nil, "", err
-		}
-		for _, directory := range page.Directories {
-			page.Files = append(page.Files, protocol.StoredFile{Entry: change.Entry{Path: directory}})
-		}
-		if len(page.Directories) > 0 {
-			slices.SortFunc(page.Files, func(left, right protocol.StoredFile) int { return strings.Compare(left.Path, right.Path) })
-		}
-		return page.Files, page.After, nil
-	}
-	getPath := func(file *protocol.StoredFile) string { return file.Path }
-	return scan[protocol.StoredFile]{client: c, fetchPage: fetchPage, getPath: getPath}.iterate(ctx)
-}
-
-// ListEntries is ReadTree without content.
-func (c *Client) ListEntries(ctx context.Context, position uint64, prefix string) iter.Seq2[change.Entry, error] {
-	return func(yield func(change.Entry, error) bool) {
-		c.ReadTree(ctx, position, prefix, false)(func(file protocol.StoredFile, err error) bool { return yield(file.Entry, err) })
-	}
-}
-
-// ListDifferences yields the net differences under the directory prefix between
-// two published positions, in byte order. from may exceed to; Old is always the side at from.
-func (c *Client) ListDifferences(ctx context.Context, from, to uint64, prefix string) iter.Seq2[change.Difference, error] {
-	fetchPage := func(ctx context.Context, destination route, after string, pageBytes uint32) ([]change.Difference, string, error) {
-		request := protocol.ReadDifferences{
-			Slots: destination.slots, From: from, To: to, Prefix: prefix, After: after, MaxPageBytes: pageBytes,
-		}
-		page, err := getValue(callOwner(ctx, c, destination, protocol.ReadDifferencesCall, &request))
-		return page.Differences, page.After, err
-	}
-	getPath := func(difference *change.Difference) string { return difference.Path }
-	return scan[change.Difference]{client: c, fetchPage: fetchPage, getPath: getPath}.iterate(ctx)
 }

@@ -49,18 +49,12 @@ func (c *Client) SearchFiles(ctx context.Context, position uint64, query search.
 }
 
 // splitByRange gives each range of slots its own member, so that a group builds and keeps each filter once.
-func (c *Client) splitByRange(routes []route) (parts []route) {
-	view := c.dialer.Views.Get()
+func splitByRange(routes []route) (parts []route) {
 	for _, whole := range routes {
 		for first := 0; first < cluster.SlotCount; first += protocol.SearchRangeSize {
-			part := route{slots: whole.slots.Intersect(cluster.NewSlotRange(first, first+protocol.SearchRangeSize)), viewVersion: whole.viewVersion}
-			if part.slots.IsEmpty() {
-				continue
+			if slots := whole.slots.Intersect(cluster.NewSlotRange(first, first+protocol.SearchRangeSize)); !slots.IsEmpty() {
+				parts = append(parts, route{slots: slots, viewVersion: whole.viewVersion, lastMember: new(cluster.NodeID)})
 			}
-			if members := part.listMembers(view); len(members) > 0 {
-				part.preferred = members[first/protocol.SearchRangeSize%len(members)]
-			}
-			parts = append(parts, part)
 		}
 	}
 	return parts

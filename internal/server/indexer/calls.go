@@ -14,6 +14,7 @@ func (s *service) registerCalls(lifetime context.Context, reader *slotReader) {
 	calls, history := s.environment.Calls, s.feedHost.history
 	transport.HandleCall(calls, protocol.ReadFilesCall, auth.Reader, redirectIfNotHeld(reader, reader.readFiles))
 	transport.HandleCall(calls, protocol.ReadTreeCall, auth.Reader, redirectIfNotHeld(reader, reader.readTree))
+	transport.HandleCall(calls, protocol.ListDirectoriesCall, auth.Reader, redirectIfNotHeld(reader, reader.listDirectories))
 	transport.HandleCall(calls, protocol.ReadDifferencesCall, auth.Reader, redirectIfNotHeld(reader, reader.readDifferences))
 	transport.HandleCall(calls, protocol.SearchFilesCall, auth.Reader, redirectIfNotHeld(reader, s.search.searchFiles))
 	transport.HandleCall(calls, protocol.ReadPositionsCall, auth.Node, redirectIfNotHeld(reader, reader.readPositions))

@@ -3,6 +3,7 @@ package indexer
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -37,6 +38,10 @@ func (h *searchHandler) searchFiles(ctx context.Context, request *protocol.Searc
 }
 
 func (h *searchHandler) GetHead(slot cluster.Slot) change.Head { return h.store.GetHead(slot) }
+
+func (h *searchHandler) IsFirstMember(slots cluster.SlotSet) bool {
+	return slices.Index(protocol.ListSearchMembers(h.environment.Views.Get(), slots), h.environment.Self.ID) == 0
+}
 
 func (h *searchHandler) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
 	return h.readTree(ctx, request)

@@ -3,7 +3,6 @@ package searcher
 import (
 	"context"
 	"errors"
-	"runtime"
 
 	"golang.org/x/sync/semaphore"
 
@@ -78,7 +77,7 @@ func readStore[Request, Response any](
 	ctx context.Context, held *permits, fetches *semaphore.Weighted, request *Request,
 	readLocal, read func(context.Context, *Request) (*Response, error),
 ) (*Response, error) {
-	runtime.Gosched() // the runtime would preempt this goroutine only after 10 ms
+	held.yieldProcessor()
 	response, err := readLocal(ctx, request)
 	if errors.Is(err, ErrNotLocal) {
 		err = held.runFetch(ctx, fetches, func() (err error) {

@@ -2,6 +2,7 @@ package searcher
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	saveWindow     = time.Second
 	sustainedShare = 8
 	burstDuration  = time.Second
+	// Work is charged its processor time, but at most waitChargeFactor times as long as it waited. So an idle processor is free.
+	waitChargeFactor = 2
 	// maxFetchCount pages of each kind wait for the logs or the archive at a time.
 	maxFetchCount = 8
 )
@@ -27,8 +30,8 @@ const (
 type scheduler struct {
 	processors  *semaphore.Weighted
 	permitCount int
-	// One first page and one later page wait for processors at a time, so a short search does not queue behind all pages of the scans.
-	firstPages, laterPages *semaphore.Weighted
+	// One first page, one later page and one load wait for processors at a time, so a short search does not queue behind all of the scans.
+	firstPages, laterPages, loads *semaphore.Weighted
 	// recentFetches is for positions that the index has, so that they never wait behind reads of the archive.
 	recentFetches, oldFetches *semaphore.Weighted
 	progress                  transport.QueueProgress
@@ -42,7 +45,7 @@ func newScheduler() *scheduler {
 	permitCount := max(processorCount/2, 1)
 	return &scheduler{
 		processors: semaphore.NewWeighted(int64(permitCount)), permitCount: permitCount,
-		firstPages: semaphore.NewWeighted(1), laterPages: semaphore.NewWeighted(1),
+		firstPages: semaphore.NewWeighted(1), laterPages: semaphore.NewWeighted(1), loads: semaphore.NewWeighted(1),
 		recentFetches: semaphore.NewWeighted(maxFetchCount), oldFetches: semaphore.NewWeighted(maxFetchCount),
 		budget: rate.NewLimiter(rate.Limit(1e6*processorCount/sustainedShare), permitCount*int(burstDuration.Microseconds())),
 	}
@@ -61,12 +64,13 @@ func (s *scheduler) hasRecentSaves() bool {
 	return time.Now().UnixNano()-s.lastWriteTime.Load() < int64(saveWindow)
 }
 
-// releaseProcessor returns count permits once the budget covers workDuration.
-func (s *scheduler) releaseProcessor(count int64, workDuration time.Duration) {
-	s.workDuration.Add(int64(workDuration))
+// releaseProcessor returns count permits once the budget covers the work.
+func (s *scheduler) releaseProcessor(count int64, processorTime, waitTime time.Duration) {
+	s.workDuration.Add(int64(processorTime))
+	chargedTime := min(processorTime, waitChargeFactor*max(waitTime, 0))
 	var delay time.Duration
 	if now := time.Now(); s.hasRecentSaves() {
-		delay = s.budget.ReserveN(now, min(int(workDuration.Microseconds()), s.budget.Burst())).DelayFrom(now)
+		delay = s.budget.ReserveN(now, min(int(chargedTime.Microseconds()), s.budget.Burst())).DelayFrom(now)
 	}
 	if s.progress.RecordProgress(); delay == 0 {
 		s.processors.Release(count)
@@ -75,22 +79,27 @@ func (s *scheduler) releaseProcessor(count int64, workDuration time.Duration) {
 	}
 }
 
-// permits are those of one page.
+// permits are those of one page or load. While it has a processor, its goroutine is locked to a thread, which measures its time.
 type permits struct {
 	scheduler *scheduler
 	// startTime is zero without a processor.
 	startTime            time.Time
 	workDuration         time.Duration
 	processorPermitCount int64
+	// processorTime is that since startTime, minus the thread's clock while the thread is locked.
+	processorTime time.Duration
 	// fetches, if not nil, is held until the page ends, which bounds the memory of fetched content.
 	fetches *semaphore.Weighted
 }
 
 func (p *permits) startPage(ctx context.Context, isFirst bool) error {
-	queue := p.scheduler.laterPages
 	if isFirst {
-		queue = p.scheduler.firstPages
+		return p.waitForTurn(ctx, p.scheduler.firstPages)
 	}
+	return p.waitForTurn(ctx, p.scheduler.laterPages)
+}
+
+func (p *permits) waitForTurn(ctx context.Context, queue *semaphore.Weighted) error {
 	if err := p.scheduler.acquirePermit(ctx, queue, 1); err != nil {
 		return err
 	}
@@ -104,14 +113,33 @@ func (p *permits) acquireProcessor(ctx context.Context) error {
 	}
 	err := p.scheduler.acquirePermit(ctx, p.scheduler.processors, p.processorPermitCount)
 	if err == nil {
-		p.startTime = time.Now()
+		p.startTime, p.processorTime = time.Now(), 0
+		p.lockThread()
 	}
 	return err
 }
 
+func (p *permits) lockThread() {
+	runtime.LockOSThread()
+	p.processorTime -= cputime.GetThreadTime()
+}
+
+func (p *permits) unlockThread() {
+	p.processorTime += cputime.GetThreadTime()
+	runtime.UnlockOSThread()
+}
+
+// yieldProcessor lets the runnable goroutines run first. The runtime would preempt this one only after 10 ms.
+func (p *permits) yieldProcessor() {
+	p.unlockThread()
+	runtime.Gosched()
+	p.lockThread()
+}
+
 func (p *permits) releaseProcessor() {
 	if !p.startTime.IsZero() {
-		p.scheduler.releaseProcessor(p.processorPermitCount, time.Since(p.startTime))
+		p.unlockThread()
+		p.scheduler.releaseProcessor(p.processorPermitCount, p.processorTime, time.Since(p.startTime)-p.processorTime)
 		p.workDuration, p.startTime = p.getWorkDuration(), time.Time{}
 	}
 }
@@ -135,5 +163,6 @@ func (p *permits) runFetch(ctx context.Context, fetches *semaphore.Weighted, fet
 func (p *permits) releaseAll() {
 	if p.releaseProcessor(); p.fetches != nil {
 		p.fetches.Release(1)
+		p.fetches = nil
 	}
 }

@@ -3,6 +3,7 @@ package searcher
 import (
 	"context"
 	"errors"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -20,9 +21,13 @@ import (
 const (
 	maxIndexBytes      = 1 << 30
 	compactionInterval = time.Second
+	// The index of another member's range stays for maxIdleCompactionCount compactions after its last search.
+	maxIdleCompactionCount = 60
 	// A page waits maxLoadWait for a new shard of the index, and then lists the store.
 	maxLoadWait     = 200 * time.Millisecond
 	maxPatternCount = 128
+	// A load's turn is longer than those of the pages, which cannot keep their filters until it ends.
+	loadTurnDuration = 100 * time.Millisecond
 )
 
 // ErrNotLocal means that a read needs the log servers or the archive.
@@ -30,13 +35,18 @@ var ErrNotLocal = errors.New("the read needs another node")
 
 // Store is the indexer's slots.
 type Store interface {
-	searchindex.Tree
+	// GetHead returns the head through which a slot is complete.
+	GetHead(cluster.Slot) change.Head
+	// ListFiles returns one page of entries, once the slots are complete through the request's position.
+	ListFiles(context.Context, *protocol.ReadTree) (*protocol.TreePage, error)
 	// ReadFiles returns the first files with their content: at least one.
 	ReadFiles(context.Context, *protocol.ReadFiles) (*protocol.Files, error)
 	// ListLocalFiles and ReadLocalFiles fail with ErrNotLocal instead of waiting.
 	ListLocalFiles(context.Context, *protocol.ReadTree) (*protocol.TreePage, error)
 	ReadLocalFiles(context.Context, *protocol.ReadFiles) (*protocol.Files, error)
 	GetRetention() *cluster.Retention
+	// IsFirstMember reports whether searches of slots ask this indexer first.
+	IsFirstMember(slots cluster.SlotSet) bool
 }
 
 // Searcher is safe for concurrent use.
@@ -84,13 +94,27 @@ type scheduledTree struct {
 	scheduler *scheduler
 }
 
-func (t scheduledTree) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
-	held := permits{scheduler: t.scheduler}
-	defer held.releaseAll()
-	if err := held.acquireProcessor(ctx); err != nil {
-		return nil, err
+func (t scheduledTree) ListPages(ctx context.Context, request protocol.ReadTree) iter.Seq2[*protocol.TreePage, error] {
+	return func(yield func(*protocol.TreePage, error) bool) {
+		held := permits{scheduler: t.scheduler}
+		defer held.releaseAll()
+		for {
+			if time.Since(held.startTime) >= loadTurnDuration {
+				held.releaseAll()
+				if err := held.waitForTurn(ctx, t.scheduler.loads); err != nil {
+					yield(nil, err)
+					return
+				}
+			}
+			page, err := readStore(ctx, &held, t.scheduler.oldFetches, &request, t.ListLocalFiles, t.ListFiles)
+			if !yield(page, err) || err != nil || page.After == "" {
+				return
+			}
+			if request.After = page.After; held.fetches != nil {
+				held.releaseAll()
+			}
+		}
 	}
-	return readStore(ctx, &held, t.scheduler.oldFetches, request, t.ListLocalFiles, t.Store.ListFiles)
 }
 
 // Run maintains the index until ctx ends.
@@ -103,11 +127,12 @@ func (s *Searcher) Run(ctx context.Context) error {
 		}
 		s.PurgedGeneration.Store(retention.Generation)
 		s.Compact()
+		s.DropIdleShards(maxIdleCompactionCount, s.store.IsFirstMember)
 	}
 	return nil
 }
 
-// GetWorkSeconds returns how long pages have held a processor.
+// GetWorkSeconds returns the processor time of pages and loads.
 func (s *Searcher) GetWorkSeconds() float64 {
 	return time.Duration(s.scheduler.workDuration.Load()).Seconds()
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"regexp"
@@ -67,11 +68,17 @@ func (m *modelStore) GetRetention() *cluster.Retention {
 	return new(m.retention)
 }
 
-func (m *modelStore) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
+func (*modelStore) IsFirstMember(cluster.SlotSet) bool { return true }
+
+func (m *modelStore) ListPages(ctx context.Context, request protocol.ReadTree) iter.Seq2[*protocol.TreePage, error] {
 	if run := m.beforeListing; run != nil {
 		m.beforeListing = nil
 		run()
 	}
+	return scheduledTree{m, newScheduler()}.ListPages(ctx, request)
+}
+
+func (m *modelStore) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
 	return m.ListLocalFiles(ctx, request)
 }
 

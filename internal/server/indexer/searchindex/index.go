@@ -2,6 +2,7 @@ package searchindex
 
 import (
 	"context"
+	"iter"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,8 +17,8 @@ import (
 type Tree interface {
 	// GetHead returns the head through which a slot is complete.
 	GetHead(cluster.Slot) change.Head
-	// ListFiles returns one page of entries, once the slots are complete through the request's position.
-	ListFiles(context.Context, *protocol.ReadTree) (*protocol.TreePage, error)
+	// ListPages yields all pages of entries, once the slots are complete through the request's position.
+	ListPages(context.Context, protocol.ReadTree) iter.Seq2[*protocol.TreePage, error]
 }
 
 // Index has up to one Shard for each range of slots. It is safe for concurrent use.
@@ -47,6 +48,7 @@ func (x *Index) OpenShard(lifetime context.Context, slots cluster.SlotSet) *Shar
 	for {
 		current := pointer.Load()
 		if current != nil && current.slots.ContainsAll(slots) && !current.isInvalid.Load() {
+			current.idleCount.Store(0)
 			return current
 		}
 		if added := newShard(x, slots); pointer.CompareAndSwap(current, added) {
@@ -91,6 +93,15 @@ func (x *Index) AppendRows(slots cluster.SlotSet, after, through uint64, rows []
 func (x *Index) DropSlots(slots cluster.SlotSet) {
 	for index := range x.shards {
 		if shard := x.shards[index].Load(); shard != nil && !shard.slots.Intersect(slots).IsEmpty() {
+			x.shards[index].CompareAndSwap(shard, nil)
+		}
+	}
+}
+
+// DropIdleShards discards the shards that were not opened during the last maxIdleCount calls, unless isRetained accepts their slots.
+func (x *Index) DropIdleShards(maxIdleCount int64, isRetained func(cluster.SlotSet) bool) {
+	for index := range x.shards {
+		if shard := x.shards[index].Load(); shard != nil && shard.idleCount.Add(1) > maxIdleCount && !isRetained(shard.slots) {
 			x.shards[index].CompareAndSwap(shard, nil)
 		}
 	}

@@ -69,6 +69,8 @@ type Shard struct {
 	// A shard is invalid after a failed load, or a gap in the rows.
 	isInvalid atomic.Bool
 	byteCount atomic.Int64
+	// idleCount counts the calls of DropIdleShards since the last OpenShard.
+	idleCount atomic.Int64
 
 	queueMutex sync.Mutex
 	queue      []batch
@@ -107,8 +109,7 @@ func (s *Shard) loadTree(ctx context.Context) {
 		request.Position = max(request.Position, s.index.tree.GetHead(slot).Position)
 	}
 	files := btreemap.New[string, *version](treeDegree, strings.Compare)
-	for isFirst := true; isFirst || request.After != ""; isFirst = false {
-		page, err := s.index.tree.ListFiles(ctx, &request)
+	for page, err := range s.index.tree.ListPages(ctx, request) {
 		if err != nil {
 			s.isInvalid.Store(true)
 			return
@@ -119,7 +120,7 @@ func (s *Shard) loadTree(ctx context.Context) {
 				s.byteCount.Add(int64(versionOverheadBytes + len(entry.Path)))
 			}
 		}
-		if request.After = page.After; s.isOverBudget(100) {
+		if s.isOverBudget(100) {
 			s.byteCount.Store(0)
 			return
 		}

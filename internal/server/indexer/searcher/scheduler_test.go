@@ -1,0 +1,85 @@
+package searcher
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
+)
+
+func TestWorkIsChargedItsProcessorTimeOnlyIfItWaited(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		for waitTime, expected := range map[time.Duration]float64{0: 0, time.Millisecond: 2000, time.Second: 10_000} {
+			s := newScheduler()
+			s.lastWriteTime.Store(time.Now().UnixNano())
+			require.True(t, s.processors.TryAcquire(1))
+			s.releaseProcessor(1, 10*time.Millisecond, waitTime)
+			require.InDelta(t, expected, float64(s.budget.Burst())-s.budget.Tokens(), 1, "waitTime %s", waitTime)
+		}
+	})
+}
+
+func TestWaitOfAPageIsNoProcessorTime(t *testing.T) {
+	const waitTime = 500 * time.Millisecond
+	held := permits{scheduler: newScheduler()}
+	require.NoError(t, held.startPage(t.Context(), true))
+	held.yieldProcessor()
+	time.Sleep(waitTime)
+	held.releaseAll()
+	require.Positive(t, held.scheduler.workDuration.Load())
+	require.Less(t, time.Duration(held.scheduler.workDuration.Load()), waitTime/2)
+}
+
+func TestLoadKeepsItsProcessorForAWholeTurn(t *testing.T) {
+	clocktest.Run(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, path := range testPaths {
+			f.store.writeFile(path, []byte(path), change.ModeFile)
+		}
+		require.True(t, f.scheduler.processors.TryAcquire(int64(f.scheduler.permitCount-1)))
+		request, listedCount := protocol.ReadTree{Slots: testSlots, Position: uint64(len(testPaths))}, 0
+		pageStarted := make(chan struct{})
+		var waitedPageCount int
+		for page, err := range (scheduledTree{f.store, f.scheduler}).ListPages(t.Context(), request) {
+			require.NoError(t, err)
+			if listedCount == 0 {
+				go func() {
+					held := permits{scheduler: f.scheduler}
+					defer held.releaseAll()
+					if held.startPage(t.Context(), true) == nil {
+						close(pageStarted)
+					}
+				}()
+			}
+			listedCount += len(page.Files)
+			time.Sleep(loadTurnDuration * 2 / 5)
+			synctest.Wait()
+			select {
+			case <-pageStarted:
+			default:
+				waitedPageCount++
+			}
+		}
+		require.Equal(t, len(testPaths), listedCount)
+		require.Equal(t, 3, waitedPageCount)
+	})
+}
+
+func TestOnlyTheIdleIndexOfAnotherMemberIsDiscarded(t *testing.T) {
+	f := newFixture(t)
+	f.store.writeFile(testPaths[0], []byte("text"), change.ModeFile)
+	for step, expected := range []bool{true, true, true, true, true, false} {
+		if step < 3 {
+			<-f.OpenShard(t.Context(), testSlots).Loaded
+		}
+		isFirstMember := step == 3 || step == 4
+		f.DropIdleShards(1, func(cluster.SlotSet) bool { return isFirstMember })
+		require.Equal(t, expected, f.GetByteCount() > 0, "step %d", step)
+	}
+}
