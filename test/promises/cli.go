@@ -43,6 +43,8 @@ func (d cliDriver) runCommand(stdin []byte, arguments ...string) (output []byte,
 	switch {
 	case !hasExited:
 		return output, 0, err
+	case !exit.Exited() && d.ctx.Err() != nil: // the end of the run has killed it, so its last message may be a warning
+		return nil, 0, err
 	case exit.ExitCode() == conflictExitCode:
 		return output, conflictExitCode, nil
 	case exit.ExitCode() > 1:
