@@ -25,6 +25,7 @@
 //
 //   - HistoryVerdict replaces the leader's AcknowledgeHeartbeat, and follows each heartbeat after a commit.
 //   - The Raft leader sends each follower a heartbeat every 20 ms, and gets a ReportReach every 200 ms.
+//   - While an indexer is busy, each member of its group sends the others ReportLoad every 200 ms.
 //   - A resolver sends FeedStatus every 100 ms on an idle stream.
 //   - Each node but the sequencers probes one of its dependencies with "HEAD /healthz" every 200 ms, and each one at
 //     most every 1 s × k.

@@ -24,6 +24,9 @@
 // the alternative's expected latency, so nobody hedges when all nodes are late. No hedge starts while bytes of a
 // response arrive, and CallProgress restarts the caller's timeouts.
 //
+// The responses of a busy group of indexers have the load of each member. A call then tries a member after the others
+// with the probability that it announces, and the hedge delay grows with the alternative's utilization and queue delay.
+//
 // A target has an outage when each of its nodes has failed, has left a ping unanswered, or has held the call for
 // seconds. Its fallback nodes are tried only then, by all callers in the same order.
 package transport

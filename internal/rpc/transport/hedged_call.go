@@ -46,6 +46,9 @@ type candidate struct {
 	isFallback bool
 	// isLocal marks an indexer in the caller's zone.
 	isLocal bool
+	// load is zero unless the node's group has reported it. isShed means that this call is among those that the node asks to send elsewhere.
+	load   protocol.MemberLoad
+	isShed bool
 	// running is the attempt in flight, or nil. isCharged means that the budget paid for it.
 	running   *attempt
 	isCharged bool
@@ -71,8 +74,10 @@ type hedgedCall struct {
 	view       *cluster.View
 	candidates []candidate
 	// newest is the attempt that started last.
-	newest    *attempt
-	lastError error
+	newest *attempt
+	// groupLoadAt is the time of the response from which the candidates have their loads.
+	groupLoadAt time.Time
+	lastError   error
 	// isOutage means that only fallbacks can serve the call.
 	isOutage bool
 }
@@ -99,6 +104,7 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 			return nil, mismatch
 		}
 		c.updateCandidates()
+		c.applyGroupLoad(now)
 		age := now.Sub(startTime)
 		c.refreshViewIfStalled(now, age)
 		interval := backoff.ComputeDelay(age, minCheckInterval, maxCheckInterval, nil)
@@ -150,23 +156,27 @@ func (c *hedgedCall) updateCandidates() {
 
 // rankNode returns a lower number for a better node: within each tier, the expected wait.
 func (c *hedgedCall) rankNode(now time.Time, ranked *candidate) time.Duration {
-	const preferredTier, localTier, connectedTier, unconnectedTier, fullTier, fallbackTier, slowTier = 0, 1 << 60, 2 << 60, 3 << 60,
-		4 << 60, 5 << 60, 6 << 60
+	const preferredTier, localTier, connectedTier, unconnectedTier, fullTier, shedTier, fallbackTier, slowTier = 0, 1 << 60, 2 << 60,
+		3 << 60, 4 << 60, 5 << 60, 6 << 60, 7 << 60
 	if c.target.IsOrdered {
 		return 0
 	}
 	peer := c.findLink(ranked.node)
 	state, callCount := peer.getState(), peer.countCalls()
 	// Differences below a millisecond are noise, and must not outweigh the number of calls.
-	switch wait := time.Duration(callCount+1) * max(state.getLatency(now, slowPeriod), time.Millisecond); {
-	case ranked.isLocal && !ranked.isFallback && !state.isSlow(now):
+	switch wait := time.Duration(callCount+1) * max(state.getLatency(now, slowPeriod), ranked.load.QueueDelay, time.Millisecond); {
+	case ranked.isLocal && !ranked.isShed && !ranked.isFallback && !state.isSlow(now):
 		return localTier + wait
+	case now.Before(state.slowUntil) && ranked.load.Node != 0 && !state.isDown: // its group has heard from it
+		return shedTier + wait
 	case now.Before(state.slowUntil):
 		return slowTier
 	case ranked.isFallback:
 		return fallbackTier
 	case ranked.node == c.target.Preferred:
 		return preferredTier
+	case ranked.isShed:
+		return shedTier + wait
 	case peer == nil && c.dialer.self == 0:
 		return unconnectedTier
 	case callCount >= classPolicies[c.profile.Class].callsPerConnection:
@@ -242,7 +252,9 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 		return minCheckInterval, false
 	}
 	alternative := c.findLink(next.node).getState()
-	delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now, hedgeHalfLife)))
+	if delay = max(delay, computeMinHedgeDelay(next.load)); !c.isNewestNodeBacklogged(next, delay) {
+		delay = max(delay, hedgeFactor*max(c.latency.GetEstimate(), alternative.getLatency(now, hedgeHalfLife)))
+	}
 	for _, isConnected := range [...]bool{c.newest.wasConnected, alternative.isConnected} {
 		if !isConnected {
 			delay += max(minDialTime, c.dialer.connectDuration)

@@ -67,6 +67,9 @@ type linkState struct {
 	// latency is that of the last point read, which ended at latencyAt.
 	latency   time.Duration
 	latencyAt time.Time
+	// groupLoad is that of the last response, which arrived at groupLoadAt, or nil if that had none.
+	groupLoad   *[]protocol.MemberLoad
+	groupLoadAt time.Time
 }
 
 // getLatency returns the node's last latency, halved for each halfLife of its age, so that a node that was slow is tried again.
@@ -161,6 +164,7 @@ func (l *link) takeResponses(messages []protocol.Message) []protocol.Message {
 			others = append(others, message)
 		} else if pending := l.calls[response.Number]; pending != nil {
 			delete(l.calls, response.Number)
+			l.recordGroupLoad(response)
 			pending.complete(response, nil)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -73,4 +74,20 @@ func TestReusedResponseBuffersKeepResponsesApart(t *testing.T) {
 		})
 	}
 	callers.Wait()
+}
+
+func TestResponsesMoveCallsFromAMemberThatSheds(t *testing.T) {
+	nodes := []*calltest.Node{startNode(t, echoName), startNode(t, echoName)}
+	dialer, ctx := calltest.NewDialer(t, cluster.Indexer, nodes...), newContext(t)
+	for _, shedding := range []cluster.NodeID{1, 2, 1} {
+		for _, node := range nodes {
+			node.Calls.SetGroupLoad([]protocol.MemberLoad{{Node: shedding, ShedPercent: 100, QueueDelay: time.Hour}, {Node: 3 - shedding}})
+		}
+		requireEchoes(t, dialer, 1, 1)
+		for range 20 {
+			_, node, err := transport.Call(ctx, dialer, anyIndexer, pointCall, &protocol.ControlRequest{})
+			require.NoError(t, err)
+			require.NotEqual(t, shedding, node)
+		}
+	}
 }

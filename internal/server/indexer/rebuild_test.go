@@ -84,15 +84,20 @@ func (f *fixture) restartEmptyWithoutLogServers(indexer *testcluster.Node) {
 	indexer.Start()
 }
 
+func fetchMetrics(indexer *testcluster.Node) (string, error) {
+	response, err := http.Get("http://" + indexer.Address + "/metrics")
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	return string(metrics), err
+}
+
 func (f *fixture) waitForMetric(indexer *testcluster.Node, line string) {
 	testcluster.WaitUntil(f.t, func() error {
-		response, err := http.Get("http://" + indexer.Address + "/metrics")
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		metrics, err := io.ReadAll(response.Body)
-		if err == nil && !strings.Contains(string(metrics), line+"\n") {
+		metrics, err := fetchMetrics(indexer)
+		if err == nil && !strings.Contains(metrics, line+"\n") {
 			return fmt.Errorf("the metrics of %s lack %q", indexer.Name, line)
 		}
 		return err

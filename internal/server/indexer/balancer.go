@@ -1,0 +1,100 @@
+package indexer
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/load"
+	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/retry"
+	"github.com/civet-labs/cutlog/internal/server/indexer/balancing"
+	"github.com/civet-labs/cutlog/internal/server/node"
+)
+
+// probeCount timers in each update measure the wait for a processor, which precedes the admission queue.
+const probeCount = 5
+
+// balancer measures this node's load, and runs its balancing.Controller.
+type balancer struct {
+	environment *node.Environment
+	feedHost    *feedHost
+	// shedPercent is for the metrics.
+	shedPercent atomic.Uint64
+
+	mutex      sync.Mutex
+	controller balancing.Controller
+}
+
+func (b *balancer) handleReport(report *protocol.ReportLoad) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.controller.HandleReport(b.environment.Now(), report)
+}
+
+func (b *balancer) isExchanging() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.controller.IsExchanging(b.environment.Now())
+}
+
+func (b *balancer) run(ctx context.Context) error {
+	previousTimes, previousWaits, isMeasuring := load.ReadProcessorTimes(), load.PointCalls.GetHistogram(), false
+	for ctx.Err() == nil {
+		var sample balancing.Sample
+		startTime := time.Now()
+		if isMeasuring {
+			sample.QueueDelay = measureTimerDelay(ctx)
+		} else {
+			retry.Sleep(ctx, time.Until(node.FindNextTick(balancing.UpdateInterval/2, balancing.UpdateInterval)))
+		}
+		totalWaits := load.PointCalls.GetHistogram()
+		waits := totalWaits.Subtract(previousWaits)
+		previousWaits, sample.ReadRate = totalWaits, float64(waits.GetCount())/time.Since(startTime).Seconds()
+		if isMeasuring = sample.ReadRate >= balancing.MinReadRate || b.isExchanging(); !isMeasuring {
+			b.environment.Calls.SetGroupLoad(nil)
+			continue
+		}
+		sample.QueueDelay += time.Duration(waits.TotalSeconds / float64(max(waits.GetCount(), 1)) * float64(time.Second))
+		times := load.ReadProcessorTimes()
+		sample.UsedCores, sample.AvailableCores = times.ComputeUsage(previousTimes)
+		previousTimes = times
+		b.publishLoad(sample)
+	}
+	return nil
+}
+
+// measureTimerDelay waits for about balancing.UpdateInterval, and returns the mean time by which its timers were late.
+func measureTimerDelay(ctx context.Context) time.Duration {
+	const interval = balancing.UpdateInterval / probeCount
+	startTime := time.Now()
+	for range probeCount {
+		retry.Sleep(ctx, interval)
+		runtime.Gosched() // a timer's goroutine passes the others
+	}
+	return max(time.Since(startTime)/probeCount-interval, 0)
+}
+
+func (b *balancer) publishLoad(sample balancing.Sample) {
+	self := b.environment.Self.ID
+	group, _ := b.environment.Views.Get().FindGroupOf(self)
+	peers := slices.DeleteFunc(slices.Clone(group.Members), func(member cluster.NodeID) bool { return member == self })
+	b.mutex.Lock()
+	report, loads := b.controller.Update(b.environment.Now(), self, peers, sample)
+	b.mutex.Unlock()
+	b.environment.Calls.SetGroupLoad(loads)
+	if report == nil {
+		return
+	}
+	b.shedPercent.Store(uint64(report.Load.ShedPercent))
+	// A member that refuses reads has a low load, and must not attract them.
+	if status := b.feedHost.status.Load(); !status.IsLagging() && status.CurrentSlots.ContainsAll(group.Slots) {
+		for _, peer := range peers {
+			b.environment.Sender.Send(protocol.AddressOf(peer), report)
+		}
+	}
+}

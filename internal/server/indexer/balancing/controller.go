@@ -1,0 +1,128 @@
+// Package balancing divides a group's reads by the speed of its members.
+//
+// While a member is busy, all members exchange their loads. Each one compares its pressure with the lowest in the group,
+// and a PI controller sets the share of reads that clients should send elsewhere. Every response carries the shares of
+// all members, so a client that reads rarely needs no measurements of its own. The loads are advisory: no result depends on them.
+// journal/group-balancing.md has the measurements behind the constants.
+package balancing
+
+import (
+	"math"
+	"time"
+
+	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
+)
+
+const (
+	// UpdateInterval is the period at which to call Controller.Update.
+	UpdateInterval = 200 * time.Millisecond
+	// MinReadRate is the rate of reads, per second, below which they are not the cause of a member's load.
+	MinReadRate = 50
+
+	// A member keeps its reads up to busyPressure, and up to pressureTolerance above the lowest pressure of its group.
+	busyPressure, pressureTolerance = 0.6, 0.05
+	// Each doubling of a queue delay above baseQueueDelay adds pressurePerDoubling.
+	baseQueueDelay, pressurePerDoubling = 10 * time.Millisecond, 0.15
+	// A client learns a new share with its next read, about a second later. Higher gains would oscillate.
+	proportionalGain, integralGainPerSecond = 0.5, 0.6
+	// maxError limits the effect of one pause of the process.
+	maxError = 0.5
+	// smoothingFactor is the weight of a new Sample.
+	smoothingFactor = 0.5
+
+	// A peer's report counts for reportTTL. The exchange ends exchangeTimeout after the last member was busy.
+	reportTTL, exchangeTimeout = time.Second, 3 * time.Second
+)
+
+// Sample is the load of this member since the last Sample.
+type Sample struct {
+	UsedCores, AvailableCores float64
+	QueueDelay                time.Duration
+	ReadRate                  float64
+}
+
+type peerReport struct {
+	load      protocol.MemberLoad
+	expiresAt time.Duration
+}
+
+// Controller is the state of one member. The zero value is ready for use.
+type Controller struct {
+	average        Sample
+	integral       float64
+	reports        map[cluster.NodeID]peerReport
+	exchangeEndsAt time.Duration
+}
+
+// HandleReport records the report of another member.
+func (c *Controller) HandleReport(now time.Duration, report *protocol.ReportLoad) {
+	if c.reports == nil {
+		c.reports = map[cluster.NodeID]peerReport{}
+	}
+	if c.reports[report.Load.Node] = (peerReport{report.Load, now + reportTTL}); report.IsBusy {
+		c.exchangeEndsAt = now + exchangeTimeout
+	}
+}
+
+// IsExchanging reports whether a member has recently been busy. Otherwise Update may be skipped below MinReadRate.
+func (c *Controller) IsExchanging(now time.Duration) bool { return now < c.exchangeEndsAt }
+
+// Update returns the report for peers, which are the other members, and the loads for responses. Both are nil unless IsExchanging.
+func (c *Controller) Update(
+	now time.Duration, self cluster.NodeID, peers []cluster.NodeID, sample Sample,
+) (*protocol.ReportLoad, []protocol.MemberLoad) {
+	own := c.addSample(sample)
+	var group []protocol.MemberLoad
+	for _, peer := range peers {
+		if report := c.reports[peer]; now < report.expiresAt {
+			group = append(group, report.load)
+		}
+	}
+	pressure := computePressure(own)
+	own.Node, own.ShedPercent = self, convertToPercent(c.updateShedShare(pressure, group))
+	isBusy := own.ShedPercent > 0 || pressure > busyPressure && sample.ReadRate >= MinReadRate
+	if isBusy {
+		c.exchangeEndsAt = now + exchangeTimeout
+	} else if !c.IsExchanging(now) {
+		c.integral = 0
+		return nil, nil
+	}
+	return &protocol.ReportLoad{Load: own, IsBusy: isBusy}, append(group, own)
+}
+
+// addSample returns the moving averages.
+func (c *Controller) addSample(sample Sample) protocol.MemberLoad {
+	average := &c.average
+	average.UsedCores += smoothingFactor * (sample.UsedCores - average.UsedCores)
+	average.AvailableCores += smoothingFactor * (sample.AvailableCores - average.AvailableCores)
+	average.QueueDelay += time.Duration(smoothingFactor * float64(sample.QueueDelay-average.QueueDelay))
+	return protocol.MemberLoad{
+		UtilizationPercent: convertToPercent(average.UsedCores / max(average.AvailableCores, math.SmallestNonzeroFloat64)),
+		QueueDelay:         average.QueueDelay.Round(time.Millisecond),
+	}
+}
+
+func (c *Controller) updateShedShare(pressure float64, peers []protocol.MemberLoad) float64 {
+	if len(peers) == 0 {
+		c.integral = 0
+		return 0
+	}
+	lowestPressure, lowestShare := math.Inf(1), c.integral
+	for _, peer := range peers {
+		lowestPressure, lowestShare = min(lowestPressure, computePressure(peer)), min(lowestShare, float64(peer.ShedPercent)/100)
+	}
+	excess := min(max(pressure-max(lowestPressure+pressureTolerance, busyPressure), -maxError), maxError)
+	// A share that all members shed moves no load, so it decays.
+	c.integral += (integralGainPerSecond*excess - lowestShare) * UpdateInterval.Seconds()
+	c.integral = min(max(c.integral, 0), 1)
+	return min(max(c.integral+proportionalGain*excess, 0), 1)
+}
+
+// computePressure combines two signals. Utilization rises before any queue does. The
+// delay orders members that are saturated, and shows the stalls of a CPU quota or a slow disk.
+func computePressure(load protocol.MemberLoad) float64 {
+	return float64(load.UtilizationPercent)/100 + pressurePerDoubling*math.Log2(1+float64(load.QueueDelay)/float64(baseQueueDelay))
+}
+
+func convertToPercent(share float64) uint8 { return uint8(math.Round(100 * share)) }
