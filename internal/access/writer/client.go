@@ -170,6 +170,7 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 	case *protocol.OutcomeStatus:
 		c.handleOutcomeStatus(now, source, message)
 	case *protocol.Outcomes:
+		source.recordShedPercent(now, message.ShedPercent)
 		for index := range message.Outcomes {
 			if w := c.watches[message.Outcomes[index].Log]; w != nil {
 				w.handleOutcome(now, source, &message.Outcomes[index])

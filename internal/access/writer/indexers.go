@@ -1,14 +1,19 @@
 package writer
 
 import (
+	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/backoff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
 // groupTurnLength covers the two queries that a comparison of indexers needs.
 const groupTurnLength = 3 * MaxRetryInterval
+
+// An indexer's request to subscribe elsewhere lasts for shedPercentTTL. A log that has left then queries it again.
+const shedPercentTTL = 10 * time.Second
 
 // indexerState is what an indexer's last two statuses have said.
 type indexerState struct {
@@ -20,6 +25,9 @@ type indexerState struct {
 	// isStalled means that its statuses have repeated position for MaxRetryInterval, since positionChangedAt.
 	isStalled         bool
 	positionChangedAt time.Duration
+	// shedPercent is the last protocol.Outcomes.ShedPercent.
+	shedPercent uint8
+	shedExpiry  time.Duration
 }
 
 func (s *indexerState) recordStatus(now time.Duration, status *protocol.OutcomeStatus) {
@@ -28,6 +36,24 @@ func (s *indexerState) recordStatus(now time.Duration, status *protocol.OutcomeS
 	}
 	s.position, s.isLagging, s.hasNewStatus = status.Position, status.IsLagging, true
 	s.isStalled = now-s.positionChangedAt >= MaxRetryInterval
+	s.recordShedPercent(now, status.ShedPercent)
+}
+
+func (s *indexerState) recordShedPercent(now time.Duration, percent uint8) {
+	s.shedPercent, s.shedExpiry = percent, now+shedPercentTTL
+}
+
+// orderMembers moves the members that shed this log behind the others.
+func (w *watch) orderMembers(now time.Duration, members []cluster.NodeID) []cluster.NodeID {
+	const stride = 37 // spreads consecutive IDs over the percentages
+	computeRank := func(node cluster.NodeID) int {
+		if member := w.client.getPeer(node); now < member.shedExpiry && uint8(w.id*stride%100) < member.shedPercent {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(members, func(a, b cluster.NodeID) int { return computeRank(a) - computeRank(b) })
+	return members
 }
 
 // queryIndexer sends at most one query in an interval, whatever the number of logs that wait.
@@ -64,7 +90,7 @@ func (w *watch) listCandidates(now, timeout time.Duration) (candidates []*peer) 
 			continue
 		}
 		isResponding, isAdvancing := false, false
-		for _, node := range members {
+		for _, node := range w.orderMembers(now, members) {
 			member := w.client.getPeer(node)
 			if candidates = append(candidates, member); !member.disconnected && member.getSilence(now) < timeout {
 				isResponding, isAdvancing = true, isAdvancing || !member.isLagging && !member.isStalled
@@ -118,7 +144,7 @@ func (w *watch) ensureSubscribed(now time.Duration) {
 	w.subscribe(now, next)
 }
 
-// returnIfRecovered moves a log that saves back to a preferred indexer, after a failure or a move of its slot.
+// returnIfRecovered moves a log that saves back to a preferred indexer, after a failure, a move of its slot or a change of the loads.
 func (w *watch) returnIfRecovered(now time.Duration) {
 	if now < w.reviewedAt+MaxRetryInterval {
 		return

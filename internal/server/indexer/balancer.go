@@ -85,7 +85,9 @@ func (b *balancer) publishLoad(sample balancing.Sample) {
 	peers := slices.DeleteFunc(slices.Clone(group.Members), func(member cluster.NodeID) bool { return member == self })
 	b.mutex.Lock()
 	report, loads := b.controller.Update(b.environment.Now(), self, peers, sample)
+	subscriptionPercent := b.controller.GetSubscriptionShedPercent()
 	b.mutex.Unlock()
+	b.feedHost.outcomes.SetShedPercent(subscriptionPercent)
 	b.environment.Calls.SetGroupLoad(loads)
 	if report == nil {
 		return

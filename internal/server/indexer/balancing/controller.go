@@ -49,7 +49,8 @@ type peerReport struct {
 
 // Controller is the state of one member. The zero value is ready for use.
 type Controller struct {
-	average        Sample
+	average Sample
+	// integral is the share of the reads to shed. Its excess over 1 is that of the outcome subscriptions.
 	integral       float64
 	reports        map[cluster.NodeID]peerReport
 	exchangeEndsAt time.Duration
@@ -91,6 +92,11 @@ func (c *Controller) Update(
 	return &protocol.ReportLoad{Load: own, IsBusy: isBusy}, append(group, own)
 }
 
+// GetSubscriptionShedPercent returns protocol.Outcomes.ShedPercent. A subscription costs packets to move, so all reads go first.
+func (c *Controller) GetSubscriptionShedPercent() uint8 {
+	return convertToPercent(max(c.integral-1, 0))
+}
+
 // addSample returns the moving averages.
 func (c *Controller) addSample(sample Sample) protocol.MemberLoad {
 	average := &c.average
@@ -115,7 +121,7 @@ func (c *Controller) updateShedShare(pressure float64, peers []protocol.MemberLo
 	excess := min(max(pressure-max(lowestPressure+pressureTolerance, busyPressure), -maxError), maxError)
 	// A share that all members shed moves no load, so it decays.
 	c.integral += (integralGainPerSecond*excess - lowestShare) * UpdateInterval.Seconds()
-	c.integral = min(max(c.integral, 0), 1)
+	c.integral = min(max(c.integral, 0), 2)
 	return min(max(c.integral+proportionalGain*excess, 0), 1)
 }
 

@@ -46,6 +46,9 @@ type subscriber struct {
 // or for a client whose connection is full: it is marked as behind, and fed by lookups until it expects
 // a new outcome again. So a slow client costs one batch of memory and delays nobody.
 type Machine struct {
+	// ShedPercent goes into each protocol.Outcomes and protocol.OutcomeStatus.
+	ShedPercent uint8
+
 	config Config
 	// The feed is at position, and its last message had the outcomes of liveSlots.
 	position    uint64
@@ -147,7 +150,7 @@ func (m *Machine) removeSubscription(client *subscriber, log protocol.LogID) {
 
 // HandleQuery responds to a client whose outcome is late. isLagging describes the feed.
 func (m *Machine) HandleQuery(from protocol.Address, query *protocol.QueryOutcomes, isLagging bool) {
-	status := &protocol.OutcomeStatus{Position: m.position, IsLagging: isLagging, Log: query.Log}
+	status := &protocol.OutcomeStatus{Position: m.position, IsLagging: isLagging, Log: query.Log, ShedPercent: m.ShedPercent}
 	if client := m.subscribers[from]; client != nil && client.subscriptions[query.Log] != nil {
 		status.Next = client.subscriptions[query.Log].Next
 	}
@@ -214,7 +217,8 @@ func (m *Machine) Tick() {
 
 func (m *Machine) finishStep() {
 	for _, client := range m.batching {
-		client.isBlocked = len(client.batch) > 0 && !m.config.Sender.Send(client.address, &protocol.Outcomes{Outcomes: client.batch})
+		client.isBlocked = len(client.batch) > 0 &&
+			!m.config.Sender.Send(client.address, &protocol.Outcomes{Outcomes: client.batch, ShedPercent: m.ShedPercent})
 		if client.isBlocked {
 			m.blocked = append(m.blocked, client)
 		} else {
