@@ -26,6 +26,8 @@ const (
 	baseQueueDelay, pressurePerDoubling = 10 * time.Millisecond, 0.15
 	// A client learns a new share with its next read, about a second later. Higher gains would oscillate.
 	proportionalGain, integralGainPerSecond = 0.5, 0.6
+	// A subscription that has left returns only after 10 s.
+	subscriptionGainPerSecond = 0.4
 	// maxError limits the effect of one pause of the process.
 	maxError = 0.5
 	// smoothingFactor is the weight of a new Sample.
@@ -50,10 +52,10 @@ type peerReport struct {
 // Controller is the state of one member. The zero value is ready for use.
 type Controller struct {
 	average Sample
-	// integral is the share of the reads to shed. Its excess over 1 is that of the outcome subscriptions.
-	integral       float64
-	reports        map[cluster.NodeID]peerReport
-	exchangeEndsAt time.Duration
+	// integral is the share of the reads to shed, and subscriptionShare that of the outcome subscriptions.
+	integral, subscriptionShare float64
+	reports                     map[cluster.NodeID]peerReport
+	exchangeEndsAt              time.Duration
 }
 
 // HandleReport records the report of another member.
@@ -86,7 +88,7 @@ func (c *Controller) Update(
 	if isBusy {
 		c.exchangeEndsAt = now + exchangeTimeout
 	} else if !c.IsExchanging(now) {
-		c.integral = 0
+		c.integral, c.subscriptionShare = 0, 0
 		return nil, nil
 	}
 	return &protocol.ReportLoad{Load: own, IsBusy: isBusy}, append(group, own)
@@ -94,7 +96,7 @@ func (c *Controller) Update(
 
 // GetSubscriptionShedPercent returns protocol.Outcomes.ShedPercent. A subscription costs packets to move, so all reads go first.
 func (c *Controller) GetSubscriptionShedPercent() uint8 {
-	return convertToPercent(max(c.integral-1, 0))
+	return convertToPercent(c.subscriptionShare)
 }
 
 // addSample returns the moving averages.
@@ -111,7 +113,7 @@ func (c *Controller) addSample(sample Sample) protocol.MemberLoad {
 
 func (c *Controller) updateShedShare(pressure float64, peers []protocol.MemberLoad) float64 {
 	if len(peers) == 0 {
-		c.integral = 0
+		c.integral, c.subscriptionShare = 0, 0
 		return 0
 	}
 	lowestPressure, lowestShare := math.Inf(1), c.integral
@@ -121,7 +123,10 @@ func (c *Controller) updateShedShare(pressure float64, peers []protocol.MemberLo
 	excess := min(max(pressure-max(lowestPressure+pressureTolerance, busyPressure), -maxError), maxError)
 	// A share that all members shed moves no load, so it decays.
 	c.integral += (integralGainPerSecond*excess - lowestShare) * UpdateInterval.Seconds()
-	c.integral = min(max(c.integral, 0), 2)
+	c.integral = min(max(c.integral, 0), 1)
+	if c.integral == 1 || excess < 0 {
+		c.subscriptionShare = min(max(c.subscriptionShare+subscriptionGainPerSecond*excess*UpdateInterval.Seconds(), 0), 1)
+	}
 	return min(max(c.integral+proportionalGain*excess, 0), 1)
 }
 

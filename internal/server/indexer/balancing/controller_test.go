@@ -99,6 +99,7 @@ func TestSlowMemberShedsReadsWithoutOscillation(t *testing.T) {
 		require.Less(t, backlogSeconds, 0.05, readInterval)
 		require.InDelta(t, 0.53, slices.Min(shares), 0.12, readInterval)
 		require.InDelta(t, 0.53, slices.Max(shares), 0.12, readInterval)
+		require.Zero(t, group.members[0].GetSubscriptionShedPercent())
 	}
 }
 
@@ -148,7 +149,7 @@ func TestMemberWithSilentPeersShedsNothing(t *testing.T) {
 	require.Zero(t, group.members[0].shedShare)
 }
 
-func TestQueueDelayAloneShedsReads(t *testing.T) {
+func TestQueueDelayAloneShedsReadsAndSubscriptions(t *testing.T) {
 	var controller Controller
 	var loads []protocol.MemberLoad
 	for now := time.Duration(0); now < 10*time.Second; now += UpdateInterval {
@@ -158,4 +159,5 @@ func TestQueueDelayAloneShedsReads(t *testing.T) {
 	require.Equal(t, []protocol.MemberLoad{
 		{Node: 2, UtilizationPercent: 40}, {Node: 1, UtilizationPercent: 40, QueueDelay: 100 * time.Millisecond, ShedPercent: 100},
 	}, loads)
+	require.EqualValues(t, 100, controller.GetSubscriptionShedPercent())
 }
