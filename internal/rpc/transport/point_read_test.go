@@ -83,11 +83,13 @@ func TestResponsesMoveCallsFromAMemberThatSheds(t *testing.T) {
 		for _, node := range nodes {
 			node.Calls.SetGroupLoad([]protocol.MemberLoad{{Node: shedding, ShedPercent: 100, QueueDelay: time.Hour}, {Node: 3 - shedding}})
 		}
-		requireEchoes(t, dialer, 1, 1)
-		for range 20 {
+		// Without the loads, calls to two idle nodes alternate at random.
+		for avoidedCount := 0; avoidedCount < 200; {
 			_, node, err := transport.Call(ctx, dialer, anyIndexer, pointCall, &protocol.ControlRequest{})
 			require.NoError(t, err)
-			require.NotEqual(t, shedding, node)
+			if avoidedCount++; node == shedding {
+				avoidedCount = 0
+			}
 		}
 	}
 }

@@ -48,7 +48,7 @@ func (b *balancer) run(ctx context.Context) error {
 		var sample balancing.Sample
 		startTime := time.Now()
 		if isMeasuring {
-			sample.QueueDelay = measureTimerDelay(ctx)
+			sample.TimerDelay = measureTimerDelay(ctx)
 		} else {
 			retry.Sleep(ctx, time.Until(node.FindNextTick(balancing.UpdateInterval/2, balancing.UpdateInterval)))
 		}
@@ -59,7 +59,7 @@ func (b *balancer) run(ctx context.Context) error {
 			b.environment.Calls.SetGroupLoad(nil)
 			continue
 		}
-		sample.QueueDelay += time.Duration(waits.TotalSeconds / float64(max(waits.GetCount(), 1)) * float64(time.Second))
+		sample.PermitDelay = time.Duration(waits.TotalSeconds / float64(max(waits.GetCount(), 1)) * float64(time.Second))
 		times := load.ReadProcessorTimes()
 		sample.UsedCores, sample.AvailableCores = times.ComputeUsage(previousTimes)
 		previousTimes = times

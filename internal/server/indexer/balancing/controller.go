@@ -23,15 +23,15 @@ const (
 	// A member keeps its reads up to busyPressure, and up to pressureTolerance above the lowest pressure of its group.
 	busyPressure, pressureTolerance = 0.6, 0.05
 	// Each doubling of a queue delay above baseQueueDelay adds pressurePerDoubling.
-	baseQueueDelay, pressurePerDoubling = 10 * time.Millisecond, 0.15
+	baseQueueDelay, pressurePerDoubling = 3 * time.Millisecond, 0.15
 	// A client learns a new share with its next read, about a second later. Higher gains would oscillate.
 	proportionalGain, integralGainPerSecond = 0.5, 0.6
 	// A subscription that has left returns only after 10 s.
 	subscriptionGainPerSecond = 0.4
 	// maxError limits the effect of one pause of the process.
 	maxError = 0.5
-	// smoothingFactor is the weight of a new Sample.
-	smoothingFactor = 0.5
+	// smoothingFactor is the weight of a new Sample. Rare stalls dominate TimerDelay, so it needs a longer mean.
+	smoothingFactor, timerSmoothingFactor = 0.5, 0.1
 
 	// A peer's report counts for reportTTL. The exchange ends exchangeTimeout after the last member was busy.
 	reportTTL, exchangeTimeout = time.Second, 3 * time.Second
@@ -40,8 +40,9 @@ const (
 // Sample is the load of this member since the last Sample.
 type Sample struct {
 	UsedCores, AvailableCores float64
-	QueueDelay                time.Duration
-	ReadRate                  float64
+	// A read waits for a processor as long as a timer is late, and then for a permit.
+	TimerDelay, PermitDelay time.Duration
+	ReadRate                float64
 }
 
 type peerReport struct {
@@ -104,10 +105,11 @@ func (c *Controller) addSample(sample Sample) protocol.MemberLoad {
 	average := &c.average
 	average.UsedCores += smoothingFactor * (sample.UsedCores - average.UsedCores)
 	average.AvailableCores += smoothingFactor * (sample.AvailableCores - average.AvailableCores)
-	average.QueueDelay += time.Duration(smoothingFactor * float64(sample.QueueDelay-average.QueueDelay))
+	average.TimerDelay += time.Duration(timerSmoothingFactor * float64(sample.TimerDelay-average.TimerDelay))
+	average.PermitDelay += time.Duration(smoothingFactor * float64(sample.PermitDelay-average.PermitDelay))
 	return protocol.MemberLoad{
 		UtilizationPercent: convertToPercent(average.UsedCores / max(average.AvailableCores, math.SmallestNonzeroFloat64)),
-		QueueDelay:         average.QueueDelay.Round(time.Millisecond),
+		QueueDelay:         (average.TimerDelay + average.PermitDelay).Round(time.Millisecond),
 	}
 }
 

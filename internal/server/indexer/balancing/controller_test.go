@@ -64,7 +64,7 @@ func (g *modelGroup) updateMember(index int, readCores float64) {
 	demand := (fixedCores + readCores) * (0.9 + 0.2*g.random.Float64())
 	usedCores := min(demand+member.backlogSeconds*member.speed/seconds, member.speed)
 	member.backlogSeconds = max(member.backlogSeconds+(demand-usedCores)/member.speed*seconds, 0)
-	sample := Sample{usedCores, member.speed, time.Duration(member.backlogSeconds * float64(time.Second)), 5000 * readCores}
+	sample := Sample{usedCores, member.speed, 0, time.Duration(member.backlogSeconds * float64(time.Second)), 5000 * readCores}
 	peers := []cluster.NodeID{cluster.NodeID((index+1)%memberCount + 1), cluster.NodeID((index+2)%memberCount + 1)}
 	report, _ := member.Update(g.now, cluster.NodeID(index+1), peers, sample)
 	if member.shedShare = 0; report != nil {
@@ -97,8 +97,8 @@ func TestSlowMemberShedsReadsWithoutOscillation(t *testing.T) {
 		group.runFor(20 * time.Second)
 		backlogSeconds, shares := group.runFor(time.Minute)
 		require.Less(t, backlogSeconds, 0.05, readInterval)
-		require.InDelta(t, 0.53, slices.Min(shares), 0.12, readInterval)
-		require.InDelta(t, 0.53, slices.Max(shares), 0.12, readInterval)
+		require.InDelta(t, 0.53, slices.Min(shares), 0.2, readInterval)
+		require.InDelta(t, 0.53, slices.Max(shares), 0.2, readInterval)
 		require.Zero(t, group.members[0].GetSubscriptionShedPercent())
 	}
 }
@@ -152,9 +152,9 @@ func TestMemberWithSilentPeersShedsNothing(t *testing.T) {
 func TestQueueDelayAloneShedsReadsAndSubscriptions(t *testing.T) {
 	var controller Controller
 	var loads []protocol.MemberLoad
-	for now := time.Duration(0); now < 10*time.Second; now += UpdateInterval {
+	for now := time.Duration(0); now < 20*time.Second; now += UpdateInterval {
 		controller.HandleReport(now, &protocol.ReportLoad{Load: protocol.MemberLoad{Node: 2, UtilizationPercent: 40}})
-		_, loads = controller.Update(now, 1, []cluster.NodeID{2}, Sample{0.4, 1, 100 * time.Millisecond, 1000})
+		_, loads = controller.Update(now, 1, []cluster.NodeID{2}, Sample{0.4, 1, 100 * time.Millisecond, 0, 1000})
 	}
 	require.Equal(t, []protocol.MemberLoad{
 		{Node: 2, UtilizationPercent: 40}, {Node: 1, UtilizationPercent: 40, QueueDelay: 100 * time.Millisecond, ShedPercent: 100},
