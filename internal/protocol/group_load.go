@@ -35,10 +35,13 @@ type ReportLoad struct {
 	Load MemberLoad
 	// IsBusy asks the receiver to keep sending its own reports.
 	IsBusy bool
+	// HasReads means that the sender serves enough reads to be worth balancing.
+	HasReads bool
 }
 
 // Code implements codec.Value.
 func (m *ReportLoad) Code(c *codec.Coder) {
 	m.Load.Code(c)
 	c.Bool(&m.IsBusy)
+	c.Bool(&m.HasReads)
 }

@@ -46,7 +46,7 @@ type Sample struct {
 }
 
 type peerReport struct {
-	load      protocol.MemberLoad
+	protocol.ReportLoad
 	expiresAt time.Duration
 }
 
@@ -64,7 +64,7 @@ func (c *Controller) HandleReport(now time.Duration, report *protocol.ReportLoad
 	if c.reports == nil {
 		c.reports = map[cluster.NodeID]peerReport{}
 	}
-	if c.reports[report.Load.Node] = (peerReport{report.Load, now + reportTTL}); report.IsBusy {
+	if c.reports[report.Load.Node] = (peerReport{*report, now + reportTTL}); report.IsBusy {
 		c.exchangeEndsAt = now + exchangeTimeout
 	}
 }
@@ -77,22 +77,27 @@ func (c *Controller) Update(
 	now time.Duration, self cluster.NodeID, peers []cluster.NodeID, sample Sample,
 ) (*protocol.ReportLoad, []protocol.MemberLoad) {
 	own := c.addSample(sample)
+	hasReads := sample.ReadRate >= MinReadRate
 	var group []protocol.MemberLoad
+	hasGroupReads := hasReads
 	for _, peer := range peers {
 		if report := c.reports[peer]; now < report.expiresAt {
-			group = append(group, report.load)
+			group, hasGroupReads = append(group, report.Load), hasGroupReads || report.HasReads
 		}
 	}
-	pressure := computePressure(own)
+	var pressure float64
+	if hasGroupReads { // otherwise other work fills the machine
+		pressure = computePressure(own)
+	}
 	own.Node, own.ShedPercent = self, convertToPercent(c.updateShedShare(pressure, group))
-	isBusy := own.ShedPercent > 0 || pressure > busyPressure && sample.ReadRate >= MinReadRate
+	isBusy := own.ShedPercent > 0 || pressure > busyPressure && hasReads
 	if isBusy {
 		c.exchangeEndsAt = now + exchangeTimeout
 	} else if !c.IsExchanging(now) {
 		c.integral, c.subscriptionShare = 0, 0
 		return nil, nil
 	}
-	return &protocol.ReportLoad{Load: own, IsBusy: isBusy}, append(group, own)
+	return &protocol.ReportLoad{Load: own, IsBusy: isBusy, HasReads: hasReads}, append(group, own)
 }
 
 // GetSubscriptionShedPercent returns protocol.Outcomes.ShedPercent. A subscription costs packets to move, so all reads go first.

@@ -133,11 +133,19 @@ func TestExchangeEndsWithTheLoad(t *testing.T) {
 	group.readCores = [...]float64{0.55, 0.55, 0.55}
 	group.runFor(20 * time.Second)
 	group.readCores = [...]float64{0.02, 0.02, 0.02}
-	group.runFor(30 * time.Second)
-	group.reportCount = 0
-	_, shares := group.runFor(time.Minute)
-	require.Zero(t, group.reportCount)
-	require.Less(t, slices.Max(shares), 0.001)
+	requireNoExchange := func() {
+		group.runFor(30 * time.Second)
+		group.reportCount = 0
+		_, shares := group.runFor(time.Minute)
+		require.Zero(t, group.reportCount)
+		require.Less(t, slices.Max(shares), 0.001)
+	}
+	requireNoExchange()
+	group.members[0].speed = fixedCores
+	group.runFor(20 * time.Second)
+	require.Positive(t, group.members[0].shedShare)
+	group.readCores = [memberCount]float64{} // the first member stays saturated
+	requireNoExchange()
 }
 
 func TestMemberWithSilentPeersShedsNothing(t *testing.T) {
