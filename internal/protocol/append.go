@@ -18,6 +18,8 @@ type Append struct {
 	Segment SegmentID
 	Grant   Grant
 	Record  Record
+	// IsRelayed asks the replica to forward the record to the other two, and to return their acknowledgements with its own.
+	IsRelayed bool
 }
 
 // Code implements codec.Value.
@@ -25,6 +27,7 @@ func (m *Append) Code(c *codec.Coder) {
 	codec.Uint(c, &m.Segment)
 	c.Bytes((*[]byte)(&m.Grant))
 	m.Record.Code(c)
+	c.Bool(&m.IsRelayed)
 }
 
 // Acknowledge reports flushed, gap-free prefixes to a writer. A replica sends
@@ -32,6 +35,10 @@ func (m *Append) Code(c *codec.Coder) {
 // Each new record has an element of its own, so that the writer can compare two replicas at any sequence.
 type Acknowledge struct {
 	Tails []SignedTail
+	// Relayed has what the sender has collected as an append relay, its own acknowledgements included.
+	Relayed []RelayedTail
+	// OffersRelay means that the shard has enough load for relayed appends to save packets.
+	OffersRelay bool
 	// BatchMilliseconds is the interval of the replica's flushes (see round.ComputeBatchDelay), or 0.
 	BatchMilliseconds uint8
 }
@@ -39,14 +46,13 @@ type Acknowledge struct {
 // Code implements codec.Value.
 func (m *Acknowledge) Code(c *codec.Coder) {
 	codec.Values(c, &m.Tails)
+	codec.Values(c, &m.Relayed)
+	c.Bool(&m.OffersRelay)
 	codec.Uint(c, &m.BatchMilliseconds)
 }
 
 // GetPayloadSize implements Sized.
-func (m *Acknowledge) GetPayloadSize() int {
-	const signedTailBytes = 32
-	return len(m.Tails) * signedTailBytes
-}
+func (m *Acknowledge) GetPayloadSize() int { return (len(m.Tails) + len(m.Relayed)) * SignedTailBytes }
 
 // RefuseAppend says that a replica will not acknowledge a record.
 type RefuseAppend struct {

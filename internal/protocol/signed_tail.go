@@ -12,6 +12,9 @@ import (
 	"github.com/civet-labs/cutlog/internal/platform/codec"
 )
 
+// SignedTailBytes is what a SignedTail adds to the payload size of a message.
+const SignedTailBytes = 32
+
 // SignedTail is one replica's acknowledgement of a segment through Tail. With two
 // of them a writer proves its segment's end, even if every replica is down.
 type SignedTail struct {

@@ -31,9 +31,13 @@ func (s *batchSender) observeMessage(from protocol.Address, message protocol.Mes
 // Send implements protocol.Sender.
 func (s *batchSender) Send(to protocol.Address, message protocol.Message) bool {
 	var delay time.Duration
-	if _, isAppend := message.(*protocol.Append); isAppend {
+	if request, isAppend := message.(*protocol.Append); isAppend {
+		lead := round.AppendLead
+		if request.IsRelayed {
+			lead *= 2 // it has two hops
+		}
 		if hint, now := s.hints[to], time.Now(); hint.interval > round.AppendLead && now.Before(hint.expiry) {
-			delay = round.ComputeBatchDelay(time.Duration(now.UnixNano())+round.AppendLead, hint.interval)
+			delay = round.ComputeBatchDelay(time.Duration(now.UnixNano())+lead, hint.interval)
 		}
 	}
 	return s.endpoint.SendWithin(to, message, delay)

@@ -62,7 +62,8 @@ type Client struct {
 	outOfSpaceCause  string
 	outOfSpaceExpiry time.Duration
 	// registerAt is the time of the next registerIdleLogs, or Never.
-	registerAt time.Duration
+	registerAt      time.Duration
+	relayPreference relayPreference
 
 	// The node lists are those of view.
 	view                 *cluster.View
@@ -151,12 +152,7 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 	source.recordMessage(now)
 	switch message := message.(type) {
 	case *protocol.Acknowledge:
-		source.acknowledgedAt = now
-		for _, tail := range message.Tails {
-			if log := c.logsBySegment[tail.Segment]; log != nil {
-				log.handleAcknowledgement(now, source.node, tail)
-			}
-		}
+		c.handleAcknowledgements(now, source, message)
 	case *protocol.ReceiveProgress:
 		source.receivingAt = now
 	case *protocol.RefuseAppend:
@@ -164,7 +160,11 @@ func (c *Client) Step(now time.Duration, from protocol.Address, message protocol
 			log.handleRefusal(now, source.node, message)
 		}
 	case *protocol.AppendStatus:
-		if log := c.logsBySegment[message.Segment]; log != nil && message.IsMissing {
+		log := c.logsBySegment[message.Segment]
+		if log != nil && message.Sequence > log.records.durable {
+			log.replicator.judgeRelay(now, source, !message.IsMissing)
+		}
+		if log != nil && message.IsMissing {
 			log.handleLoss(now, source.node, message.Sequence)
 		}
 	case *protocol.OutcomeStatus:

@@ -22,6 +22,7 @@ type peer struct {
 	// acknowledgedAt is the time of a log server's last acknowledgement, for any log, and receivingAt that of its last ReceiveProgress.
 	acknowledgedAt, receivingAt time.Duration
 	indexerState
+	appendRelayState
 }
 
 func (c *Client) getPeer(node cluster.NodeID) *peer {

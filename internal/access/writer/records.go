@@ -27,6 +27,9 @@ type entry struct {
 	admittedAtPosition         uint64
 	// signatures belong to the segment of message.
 	signatures signatures
+	// relay carried message, under relayConnection. It is nil if the record went directly, or has been queried.
+	relay           *peer
+	relayConnection uint64
 	// outcome may arrive before the acknowledgement. It is reported only after it.
 	outcome change.Outcome
 }
@@ -90,7 +93,7 @@ func (q *recordQueue) moveToSegment(segment protocol.SegmentID, grant protocol.G
 	for sequence := q.durable + 1; sequence <= q.getLast(); sequence++ {
 		record := q.getEntry(sequence)
 		record.message = &protocol.Append{Segment: segment, Grant: grant, Record: record.message.Record}
-		record.signatures = signatures{}
+		record.signatures, record.relay = signatures{}, nil
 	}
 }
 

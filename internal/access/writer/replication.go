@@ -37,6 +37,8 @@ type replica struct {
 	// If acknowledged < lagSequence, the replica has lacked that durable sequence since lagSince.
 	lagSequence uint64
 	lagSince    time.Duration
+	// isBehind means that it has lacked a durable record for minRelayTimeout, and has not caught up since.
+	isBehind bool
 }
 
 func (r *replica) recordAcknowledgement(signed protocol.SignedTail) {
@@ -68,6 +70,7 @@ type replicator struct {
 	absentCount int
 	// checkedView is the last view that hasRemovedReplica compared with the segment.
 	checkedView *cluster.View
+	relayRoute
 }
 
 // enterSegment starts counting acknowledgements in l.segment, and sends the unacknowledged records.
@@ -83,7 +86,7 @@ func (l *Log) enterSegment(now time.Duration) {
 }
 
 func (r *replicator) setReplicas(segment *protocol.Segment) {
-	r.checkedView, r.proof, r.absentCount = nil, signatures{}, 0
+	r.checkedView, r.proof, r.absentCount, r.relayRoute = nil, signatures{}, 0, relayRoute{}
 	for index, member := range segment.Replicas {
 		r.replicas[index] = replica{peer: r.client.getPeer(member.Node), acknowledged: r.records.durable}
 		if member.Boot == 0 {
@@ -101,7 +104,7 @@ func (l *Log) leaveSegment() {
 }
 
 func (l *Log) restartReplicationTimers(now time.Duration) {
-	l.replicator.waitingSince, l.replicator.queriedAt = now, now
+	l.replicator.waitingSince, l.replicator.queriedAt, l.replicator.lateRelay = now, now, nil
 	if l.records.durable < l.records.admitted {
 		l.setTimer(&l.checkAt, now+MinRetryInterval)
 	} else {
@@ -110,6 +113,7 @@ func (l *Log) restartReplicationTimers(now time.Duration) {
 }
 
 func (r *replicator) sendToReplicas(now time.Duration) {
+	r.sendThroughRelay(now)
 	for index := range r.replicas {
 		r.sendToReplica(now, &r.replicas[index])
 	}
@@ -152,7 +156,26 @@ func (l *Log) findReplica(node cluster.NodeID) *replica {
 	return nil
 }
 
-func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, signed protocol.SignedTail) {
+func (c *Client) handleAcknowledgements(now time.Duration, source *peer, message *protocol.Acknowledge) {
+	source.acknowledgedAt = now
+	for _, relayed := range message.Relayed {
+		if log := c.logsBySegment[relayed.Segment]; log != nil {
+			log.replicator.isRelayOffered = message.OffersRelay
+			log.handleAcknowledgement(now, relayed.Replica, relayed.SignedTail, source)
+		}
+	}
+	for _, tail := range message.Tails {
+		if log := c.logsBySegment[tail.Segment]; log != nil {
+			if log.replicator.isRelayOffered = message.OffersRelay; tail.Tail > log.records.durable {
+				log.replicator.judgeRelay(now, source, false)
+			}
+			log.handleAcknowledgement(now, source.node, tail, nil)
+		}
+	}
+}
+
+// handleAcknowledgement takes what node has signed. relay is nil if that came directly.
+func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, signed protocol.SignedTail, relay *peer) {
 	source := l.findReplica(node)
 	if source == nil || signed.Tail <= min(source.acknowledged, l.records.durable) || signed.Tail > l.records.getLast() {
 		return
@@ -176,6 +199,7 @@ func (l *Log) handleAcknowledgement(now time.Duration, node cluster.NodeID, sign
 		l.replicator.proof = l.records.getEntry(quorumTail).signatures
 		l.client.acknowledgementDelay.addSample(now, now-l.replicator.waitingSince-l.replicator.computeTransferTime())
 		latency := now - l.records.getEntry(quorumTail).admittedAt
+		l.replicator.observeQuorum(now, l.records.getEntry(quorumTail), relay)
 		l.resetRollBackoff(now, latency)
 		l.markDurable(now, quorumTail)
 		l.restartReplicationTimers(now)
@@ -258,7 +282,12 @@ func (l *Log) checkReplicas(now time.Duration) {
 // queryIfDue asks for the oldest unacknowledged record, twice in a timeout. That finds a loss, and shows which replicas are alive.
 func (r *replicator) queryIfDue(now time.Duration) {
 	interval := backoff.ComputeDelay(now-r.waitingSince, r.computeTimeout()/2, slowReplicaTimeout, nil)
-	if now-r.queriedAt < interval || now-r.waitingSince < r.computeTransferTime() {
+	if record := r.records.getEntry(r.records.durable + 1); record.relay != nil {
+		if !r.isRelayLate(now, record) {
+			return
+		}
+		r.suspectRelay(now, record)
+	} else if now-r.queriedAt < interval || now-r.waitingSince < r.computeTransferTime() {
 		return
 	}
 	r.queriedAt = now

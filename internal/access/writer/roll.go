@@ -97,8 +97,12 @@ func (r *replicator) isStalled(now time.Duration, member *replica) bool {
 	if r.records.durable == r.records.admitted || member.acknowledged > r.computeQuorumTail() {
 		return false
 	}
+	// Until a relayed record is queried, its delay may be the relay's.
+	if r.records.getEntry(r.records.durable+1).relay != nil {
+		return false
+	}
 	// A replica that acknowledges for other logs, or is still receiving a record, is busy, not gone.
-	progressAt := max(r.waitingSince, member.peer.acknowledgedAt, member.peer.receivingAt)
+	progressAt := max(r.waitingSince, r.suspectedAt, member.peer.acknowledgedAt, member.peer.receivingAt)
 	waited, timeout := now-r.computeTransferTime()-progressAt, r.computeTimeout()
 	switch {
 	case member.peer.disconnected:

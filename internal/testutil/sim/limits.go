@@ -62,6 +62,7 @@ func drawLimits(s *simulation) limits {
 	}
 	drawn.writer = writer.Config{RenewalInterval: drawTimeout(50, 300), LagTarget: drawTimeout(1, 20), MaxDormantLogs: draw(1)}
 	drawn.logServer.IdleQueries, drawn.logServer.MinBatchInterval = draw(1), drawTimeout(2, 8)
+	drawn.logServer.AlwaysOffersRelay = s.drawChance(0.6)
 	drawn.logServer.AbandonmentTimeout = drawTimeout(200, 1200)
 	drawn.feed = feed.Config{MinCopyLag: uint64(draw(1, 10)), MaxLiveLag: uint64(draw(0, 3, 20))}
 	drawn.recentOutcomeCount = uint64(draw(0, 1, 8))

@@ -68,6 +68,7 @@ func runWithBottleneck(seed uint64, ledger io.Writer, selected bottleneck, check
 	run := &overloadRun{agents: map[string]*loadAgent{}, agentCount: overloadAgentCount, ledger: ledger}
 	_, err := runSeed(seed, nil, func(s *simulation) {
 		run.simulation, s.scenario, s.isHealed = s, drawOverloadScenario(s), true
+		s.scenario.limits.logServer.AlwaysOffersRelay = selected.isRelayed
 		if s.failure = s.createCluster(); s.failure == nil {
 			run.calibrateNodes(selected)
 			check(run, selected)

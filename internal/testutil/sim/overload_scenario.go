@@ -29,6 +29,8 @@ type bottleneck struct {
 	role cluster.Role
 	// isSingleNode makes one node of the role slow: of the sequencers, the leader.
 	isSingleNode bool
+	// isRelayed makes the log servers offer to relay appends, for which this load is too light.
+	isRelayed bool
 }
 
 func (b bottleneck) String() string {
@@ -43,7 +45,7 @@ var bottleneckRoles = []cluster.Role{cluster.LogServer, cluster.Resolver, cluste
 // selectBottleneck returns each bottleneck once in any ten consecutive seeds.
 func selectBottleneck(seed uint64) bottleneck {
 	roleCount := uint64(len(bottleneckRoles))
-	return bottleneck{bottleneckRoles[seed%roleCount], seed/roleCount%2 == 1}
+	return bottleneck{role: bottleneckRoles[seed%roleCount], isSingleNode: seed/roleCount%2 == 1}
 }
 
 func drawOverloadScenario(s *simulation) scenario {

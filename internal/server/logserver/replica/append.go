@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
@@ -51,9 +52,22 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 		r.acknowledger.sendRefusal(from, message.Segment, reason, detail)
 		return
 	}
+	s.writer, s.usedBy, r.batcher.hasReadAppend = from, from, true
+	var relay cluster.NodeID
+	if message.IsRelayed && message.GetPayloadSize() <= protocol.MaxRelayedRecordBytes {
+		relay = r.Self
+	}
+	r.acknowledger.setRoute(s, relay, message.Record.Sequence)
+	if r.admitRecord(now, s, from, &message.Record, validation) && relay != 0 {
+		r.acknowledger.relayQueue.queueAppend(s, message)
+	}
+}
+
+// admitRecord reports whether it has accepted a record that s lacked. A refusal goes to writer, unless that is 0.
+func (r *Replica) admitRecord(now time.Duration, s *segment, writer protocol.Address, record *protocol.Record, validation Validation) bool {
 	r.batcher.countRecord(s)
-	s.writer, s.usedBy, s.usedAt = from, from, now
-	record, validationError := &message.Record, validation.err
+	s.usedAt = now
+	detail, validationError := "", validation.err
 	if validationError == nil && record.Sequence < s.First {
 		validationError = fmt.Errorf("sequence %d is below the segment's first sequence %d", record.Sequence, s.First)
 	}
@@ -69,13 +83,16 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 	class, _ := measureRecord(record)
 	switch {
 	case s.refusal != 0:
-		r.acknowledger.sendRefusal(from, s.ID, s.refusal, detail)
+		r.acknowledger.sendRefusal(writer, s.ID, s.refusal, detail)
 	case record.Sequence <= s.tail:
 		r.acknowledger.queueAcknowledgement(s, record.Sequence)
 	case record.Sequence <= s.submitted:
 	case !r.admission.hasCapacityFor(s, class) || !r.acceptRecord(now, s, &pendingRecord{Record: *record, digest: validation.digest}):
-		r.acknowledger.sendRefusal(from, s.ID, protocol.RefusedOverloaded, "")
+		r.acknowledger.sendRefusal(writer, s.ID, protocol.RefusedOverloaded, "")
+	default:
+		return true
 	}
+	return false
 }
 
 // hasCapacityFor has a reserve beyond the limit for segments with no unflushed record, so that no writer starves.
@@ -142,8 +159,9 @@ func (r *Replica) authorizeAppend(message *protocol.Append) (*segment, protocol.
 }
 
 func (a *acknowledger) sendRefusal(to protocol.Address, id protocol.SegmentID, reason protocol.RefusalReason, detail string) {
-	a.refusalCounts[reason]++
-	a.config.Sender.Send(to, &protocol.RefuseAppend{Segment: id, Reason: reason, Detail: detail})
+	if a.refusalCounts[reason]++; to != 0 {
+		a.config.Sender.Send(to, &protocol.RefuseAppend{Segment: id, Reason: reason, Detail: detail})
+	}
 }
 
 // canSubmit keeps a segment's records in order on the disk: the storage orders
@@ -303,6 +321,9 @@ type acknowledger struct {
 	signer           *protocol.TailSigner
 	unacknowledged   []*segment
 	acknowledgements map[protocol.Address]*protocol.Acknowledge
+	// recipients has the keys of acknowledgements, in a deterministic order.
+	recipients []protocol.Address
+	relayQueue relayQueue
 	// refusalCounts counts RefuseAppend messages by reason.
 	refusalCounts [protocol.RefusedOverloaded + 1]uint64
 }
@@ -310,35 +331,52 @@ type acknowledger struct {
 // queueAcknowledgement covers the records from first through the tail.
 func (a *acknowledger) queueAcknowledgement(s *segment, first uint64) {
 	s.acknowledged = min(s.acknowledged, first-1)
-	if !s.acknowledgementDue && s.writer != 0 {
+	if !s.acknowledgementDue && (s.writer != 0 || s.route.relay != 0) {
 		s.acknowledgementDue, a.unacknowledged = true, append(a.unacknowledged, s)
 	}
 }
 
-func (a *acknowledger) sendAcknowledgements(batchInterval time.Duration) {
+func (a *acknowledger) ensureMessage(writer protocol.Address) *protocol.Acknowledge {
+	message := a.acknowledgements[writer]
+	if message == nil {
+		message = new(protocol.Acknowledge)
+		a.acknowledgements[writer], a.recipients = message, append(a.recipients, writer)
+	}
+	return message
+}
+
+func (a *acknowledger) routeTail(s *segment, signed protocol.SignedTail) {
+	switch s.route.relay {
+	case 0:
+		message := a.ensureMessage(s.writer)
+		message.Tails = append(message.Tails, signed)
+	case a.config.Self:
+		a.collectTail(s, a.config.Self, signed)
+	default:
+		a.relayQueue.queueTail(s.route.relay, signed)
+	}
+}
+
+func (a *acknowledger) sendAcknowledgements(now, batchInterval time.Duration, offersRelay bool) {
 	for _, s := range a.unacknowledged {
 		// The refusal is checked here, after the flush: a seal may have arrived during it.
 		if s.acknowledgementDue = false; s.refusal != 0 {
 			continue
 		}
-		message := a.acknowledgements[s.writer]
-		if message == nil {
-			message = &protocol.Acknowledge{BatchMilliseconds: uint8(batchInterval.Milliseconds())}
-			a.acknowledgements[s.writer] = message
-		}
 		first := max(s.acknowledged, s.tail-min(s.tail, maxAcknowledgedTails)) + 1
 		for sequence := max(first, s.hashes.GetFirst(), s.First); sequence <= s.tail; sequence++ {
 			hash, _ := s.hashes.FindHash(sequence)
-			message.Tails = append(message.Tails, a.signer.SignTail(s.ID, sequence, hash))
+			a.routeTail(s, a.signer.SignTail(s.ID, sequence, hash))
 		}
 		s.acknowledged = s.tail
 	}
-	for _, s := range a.unacknowledged {
-		if message := a.acknowledgements[s.writer]; message != nil {
-			delete(a.acknowledgements, s.writer)
-			a.config.Sender.Send(s.writer, message)
-		}
+	a.relayQueue.sendBatches(now, batchInterval)
+	for _, writer := range a.recipients {
+		message := a.acknowledgements[writer]
+		message.BatchMilliseconds, message.OffersRelay = uint8(batchInterval.Milliseconds()), offersRelay
+		delete(a.acknowledgements, writer)
+		a.config.Sender.Send(writer, message)
 	}
 	clear(a.unacknowledged)
-	a.unacknowledged = a.unacknowledged[:0]
+	a.unacknowledged, a.recipients = a.unacknowledged[:0], a.recipients[:0]
 }

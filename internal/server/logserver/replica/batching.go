@@ -26,6 +26,11 @@ type batcher struct {
 	// recordCount and writerCount count since sampledAt.
 	recordCount, writerCount int
 	sampledAt                time.Duration
+	// readCount counts, since sampledAt, the steps with a writer's append, here or at a peer that relayed it.
+	readCount int
+	// hasReadAppend means that the current step is one of those.
+	hasReadAppend bool
+	offersRelay   bool
 }
 
 // countRecord precedes the update of s.usedAt.
@@ -46,10 +51,19 @@ func (b *batcher) sampleLoad(now time.Duration) {
 		writerPeriod := elapsed * time.Duration(b.writerCount) / time.Duration(b.recordCount)
 		b.interval = round.SelectBatchInterval(writerPeriod / writerPeriodDivisor)
 	}
-	b.recordCount, b.writerCount, b.sampledAt = 0, 0, now
+	minReadCount := startRelayReadCount
+	if b.offersRelay {
+		minReadCount = stopRelayReadCount
+	}
+	// A relay's hop needs the time that a record would wait for its flush anyway.
+	b.offersRelay = b.interval > round.AppendLead && time.Duration(b.readCount)*b.interval >= time.Duration(minReadCount)*elapsed
+	b.recordCount, b.writerCount, b.readCount, b.sampledAt = 0, 0, 0, now
 }
 
 func (b *batcher) releaseBatch(now time.Duration) {
+	if b.hasReadAppend {
+		b.readCount, b.hasReadAppend = b.readCount+1, false
+	}
 	if len(b.held) == 0 {
 		return
 	}

@@ -35,6 +35,8 @@ type Limits struct {
 	AbandonmentTimeout time.Duration
 	// MinBatchInterval spaces the flushes of small records whatever the load.
 	MinBatchInterval time.Duration
+	// AlwaysOffersRelay offers to relay appends whatever the load.
+	AlwaysOffersRelay bool
 }
 
 func (l *Limits) applyDefaults() {

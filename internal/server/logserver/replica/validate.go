@@ -16,13 +16,21 @@ type Validation struct {
 	err error
 	// digest is that of the record in an Append.
 	digest digest
+	// appends has one element for each append of a RelayBatch.
+	appends []Validation
 }
 
 // validateMessage checks the records in message.
 func (r *Replica) validateMessage(message protocol.Message) Validation {
 	switch message := message.(type) {
 	case *protocol.Append:
-		return Validation{validateRecord(&message.Record, message.Grant.GetScope()), r.hashKey.addRecord(&message.Record)}
+		return Validation{err: validateRecord(&message.Record, message.Grant.GetScope()), digest: r.hashKey.addRecord(&message.Record)}
+	case *protocol.RelayBatch:
+		appends := make([]Validation, len(message.Appends))
+		for index := range appends {
+			appends[index] = r.validateMessage(&message.Appends[index])
+		}
+		return Validation{appends: appends}
 	case *protocol.PulledRecords:
 		for _, run := range message.Runs {
 			for index := range run.Records {
