@@ -21,6 +21,8 @@
 //   - ReportDurable: max(min(T / 2, 1 ms), 0.4 ms × M). A save causes 2 tails and 1 header for each resolver.
 //   - Cuts and Feed: T. There is one RequestCut for each report with a new header.
 //
+// A log server that relays appends sends each peer one or two RelayBatch for each flush.
+//
 // These are also periodic:
 //
 //   - HistoryVerdict replaces the leader's AcknowledgeHeartbeat, and follows each heartbeat after a commit.

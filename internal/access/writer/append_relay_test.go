@@ -31,13 +31,13 @@ func (h *harness) acknowledgeWithOffer(tail uint64, nodes ...cluster.NodeID) {
 	}
 }
 
-func (h *harness) acknowledgeThrough(relay cluster.NodeID, tail uint64, hash change.RunningHash, nodes ...cluster.NodeID) {
+func (h *harness) acknowledgeThroughRelay(tail uint64, hash change.RunningHash, nodes ...cluster.NodeID) {
 	message := &protocol.Acknowledge{OffersRelay: true}
 	for _, node := range nodes {
 		signed := protocol.SignedTail{Segment: 1, Tail: tail, Hash: hash}
 		message.Relayed = append(message.Relayed, protocol.RelayedTail{Replica: node, SignedTail: signed})
 	}
-	h.deliver(relay, message)
+	h.deliver(firstShard[0], message)
 }
 
 // appendAndListRecipients appends one record.
@@ -50,14 +50,14 @@ func (h *harness) appendAndListRecipients(log *Log) []cluster.NodeID {
 func TestRelayedRecordNeedsTwoReplicasWithOneHash(t *testing.T) {
 	h, log := openRelayedLog(t)
 	require.Equal(t, []cluster.NodeID{4}, h.appendAndListRecipients(log))
-	h.acknowledgeThrough(4, 2, 7, 4, 4, secondShard[0])
+	h.acknowledgeThroughRelay(2, 7, 4, 4, secondShard[0])
 	require.EqualValues(t, 1, log.GetDurableSequence())
-	h.acknowledgeThrough(4, 2, 7, 6)
+	h.acknowledgeThroughRelay(2, 7, 6)
 	require.EqualValues(t, 2, log.GetDurableSequence())
 
 	h.appendRecords(log, 1)
-	h.acknowledgeThrough(4, 3, 8, 4)
-	h.acknowledgeThrough(4, 3, 9, 5)
+	h.acknowledgeThroughRelay(3, 8, 4)
+	h.acknowledgeThroughRelay(3, 9, 5)
 	require.EqualValues(t, 2, log.GetDurableSequence())
 	require.Equal(t, opening, log.phase)
 }

@@ -9,6 +9,12 @@
 // record, on the same connection. The replica acknowledges the record, refuses it, or says that it is being flushed or
 // is missing. ReceiveProgress restarts the timeouts while a large record is still arriving.
 //
+// # Append relays
+//
+// A log uses a relay while its last acknowledgement has OffersRelay. A record goes directly instead if it is large, if a
+// replica is paused or lacks earlier records, or if the oldest record has been queried. At most once a second, one also
+// goes directly to register the grant on a new or long silent connection, which carries that replica's refusals.
+//
 // # Rolling
 //
 // A roll is irreversible and needs a leader, so the writer first asks with ProbeRoll unless its quorum is gone for

@@ -6,7 +6,7 @@
 //
 // # Running hashes
 //
-// Only the replica that takes a record from the writer computes its running hash. The hash is stored and copied with
+// Only a replica that takes a record from the writer, or from its relay, computes its running hash. The hash is stored and copied with
 // the record, together with the one before it.
 //
 //   - A pulled record must continue the replica's last hash, so a disk holds one chain of records.
