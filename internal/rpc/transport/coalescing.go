@@ -89,6 +89,7 @@ func (s *dialedSocket) SyscallConn() (syscall.RawConn, error) {
 
 // Write implements io.Writer.
 func (s stream) Write(data []byte) (writtenCount int, _ error) {
+	delayAcknowledgements(s.socket)
 	socket, canCoalesce := getSocket(s.Conn).(coalescingSocket)
 	if _, usesTLS := s.Conn.(*tls.Conn); !usesTLS || !canCoalesce || len(data) <= maxRecordBytes {
 		return s.Conn.Write(data)

@@ -36,16 +36,13 @@ func setUserTimeout(socket syscall.RawConn, timeout time.Duration) error {
 	return errors.Join(err, optionError)
 }
 
-// delayAcknowledgements stops Linux from responding to each small message on a
-// one-way stream with a packet of its own. The kernel resets it when the stream
-// has been idle. journal/packets.md has the measurements.
-func delayAcknowledgements(connection net.Conn) {
-	if socket, err := connection.(syscall.Conn).SyscallConn(); err == nil {
-		// Errors mean that the socket is closed, which the next read reports.
-		_ = socket.Control(func(descriptor uintptr) {
-			var isQuick int32 // a raw call does not wake the runtime's monitor thread
-			_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
-				uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
-		})
-	}
+// delayAcknowledgements makes Linux hold the ACK of the next small message for up to 40 ms, so that a later message can carry it.
+// The kernel resets the option whenever such a delay expires. journal/packets.md has the measurements.
+func delayAcknowledgements(socket syscall.RawConn) {
+	// Errors mean that the socket is closed, which the next read or write reports.
+	_ = socket.Control(func(descriptor uintptr) {
+		var isQuick int32 // a raw call does not wake the runtime's monitor thread
+		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+	})
 }

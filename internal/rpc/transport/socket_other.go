@@ -15,4 +15,4 @@ var configureSocket func(network, address string, socket syscall.RawConn) error
 func AllowSlowReader(net.Conn, time.Duration) {}
 
 // delayAcknowledgements does nothing: only Linux has TCP_QUICKACK.
-func delayAcknowledgements(net.Conn) {}
+func delayAcknowledgements(syscall.RawConn) {}

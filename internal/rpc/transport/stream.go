@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -23,13 +24,14 @@ const StreamPath = "/internal/stream"
 const (
 	// StreamProtocol names the version of the frames and messages.
 	StreamProtocol = "cutlog/2"
-	// delayAcknowledgements is renewed after this many reads.
+	// delayAcknowledgements is renewed at each write, and after this many reads.
 	delayRenewalReads = 16
 )
 
 // stream is an upgraded connection.
 type stream struct {
 	net.Conn
+	socket syscall.RawConn
 	// received holds the bytes that were read past the HTTP handshake.
 	received []byte
 	// hasKeepalives is set for a tunnel. readTimer is nil without it.
@@ -43,11 +45,15 @@ func newStream(connection net.Conn, reader *bufio.Reader, upgrade *http.Request)
 	if _, err := io.ReadFull(reader, received); err != nil {
 		return stream{}, err
 	}
+	socket, err := getSocket(connection).(syscall.Conn).SyscallConn()
+	if err != nil {
+		return stream{}, err
+	}
 	hasKeepalives := upgrade.Header.Get(keepaliveHeader) != ""
 	if hasKeepalives { // they detect a dead peer, and the next hop may be a proxy that forwards slowly
 		AllowSlowReader(connection, ChunkTimeout)
 	}
-	upgraded := stream{Conn: connection, received: received, hasKeepalives: hasKeepalives, progress: new(progressTracker)}
+	upgraded := stream{Conn: connection, socket: socket, received: received, hasKeepalives: hasKeepalives, progress: new(progressTracker)}
 	return upgraded, connection.SetDeadline(time.Time{})
 }
 
@@ -199,7 +205,7 @@ func receiveMessages(ctx context.Context, connection stream, policy framePolicy,
 	}
 	for readCount := 0; ; readCount++ {
 		if readCount%delayRenewalReads == 0 {
-			delayAcknowledgements(getSocket(connection.Conn))
+			delayAcknowledgements(connection.socket)
 		}
 		messages, err := reader.readBatch()
 		if err != nil {
