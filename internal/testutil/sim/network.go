@@ -26,6 +26,8 @@ type roleRoute struct {
 
 type network struct {
 	lossRate, duplicationRate, lateRate float64
+	// addedDelay lengthens every message that is not late.
+	addedDelay time.Duration
 	// blockCounts and roleBlockCounts count the partitions that cut each direction.
 	blockCounts     map[route]int
 	roleBlockCounts map[roleRoute]int
@@ -76,7 +78,7 @@ func (p *process) Send(to protocol.Address, message protocol.Message) bool {
 
 func (s *simulation) drawMessageDelay() time.Duration {
 	if !s.drawChance(s.network.lateRate) {
-		return s.drawDuration(minMessageDelay, maxMessageDelay)
+		return s.network.addedDelay + s.drawDuration(minMessageDelay, maxMessageDelay)
 	}
 	delay := s.drawDuration(maxMessageDelay, maxLateDelay)
 	s.disturbedUntil = max(s.disturbedUntil, s.now+delay)

@@ -17,7 +17,22 @@ import (
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
-var stageShardCount = flag.Int("stage-shards", 3, "the shards of TestStageWaits; 9 have 100 servers, and 17 have 200")
+var (
+	stageShardCount  = flag.Int("stage-shards", 3, "the shards of TestStageWaits; 9 have 100 servers, and 17 have 200")
+	stageRate        = flag.Int("stage-rate", 1200, "the saves a second for each shard of TestStageWaits")
+	stageAddedDelay  = flag.Duration("stage-delay", 0, "lengthens each hop of TestStageWaits")
+	stageStolenShare = flag.Float64("stage-stolen", 0, "the mean share of the time for which a node of TestStageWaits is descheduled")
+	stageSkew        = flag.Bool("stage-skew", false, "gives the nodes of TestStageWaits different clocks")
+)
+
+// stealTime deschedules p for share of the time, in periods with an exponential distribution.
+func (s *simulation) stealTime(p *process, share float64) {
+	const meanStall = 2 * time.Millisecond
+	s.schedule(time.Duration(s.random.ExpFloat64()*float64(meanStall)/share), func() {
+		p.processor.addTask(mainQueue, func() { p.processor.busyUntil += time.Duration(s.random.ExpFloat64() * float64(meanStall)) })
+		s.stealTime(p, share)
+	})
+}
 
 // The stages are the first sends of a record's messages. durableStage is the second replica's report.
 const (
@@ -115,8 +130,9 @@ func (r *stageRecorder) computeMeanWaits() (waits [stageCount]time.Duration) {
 
 // TestStageWaits runs a cluster with equal clocks, hops of 0.1 to 2 ms, flushes of 4 to 6 ms, and no processing time.
 func TestStageWaits(t *testing.T) {
-	const agentsPerShard, ratePerShard, duration = 80, 1200, time.Second
-	shardCount := *stageShardCount
+	const duration = time.Second
+	shardCount, ratePerShard := *stageShardCount, *stageRate
+	agentsPerShard := ratePerShard / 15
 	_, err := runSeed(1, nil, func(s *simulation) {
 		run := &overloadRun{simulation: s, agents: map[string]*loadAgent{}, agentCount: agentsPerShard * shardCount}
 		s.scenario, s.isHealed = drawOverloadScenario(s), true
@@ -125,12 +141,18 @@ func TestStageWaits(t *testing.T) {
 			Resolvers: 2 + shardCount/3, Indexers: shardCount * 10 / 3 * 2,
 		}
 		s.scenario.minFlushLatency, s.scenario.maxFlushLatency = 4*time.Millisecond, 6*time.Millisecond
-		s.scenario.hasEqualClocks, s.scenario.paddingBytes = true, 0
+		s.scenario.hasEqualClocks, s.scenario.paddingBytes = !*stageSkew, 0
 		s.scenario.limits.logServer.ReportBytes, s.scenario.limits.feedMessageBytes, s.scenario.limits.recentFeedBytes = 0, 0, 0
 		require.NoError(t, s.createCluster())
 		s.waitUntil("the start", failoverTimeout, s.checkProblems, s.checkNodes)
 		run.startAgents()
 		run.attachProcessors()
+		s.network.addedDelay = *stageAddedDelay
+		for _, p := range s.nodes {
+			if *stageStolenShare > 0 {
+				s.stealTime(p, 2**stageStolenShare*s.random.Float64())
+			}
+		}
 		run.term = run.getHighestTerm()
 		run.offerLoad(float64(ratePerShard*shardCount), duration)
 

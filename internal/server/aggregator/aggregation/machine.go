@@ -28,13 +28,14 @@ type Machine struct {
 	unsubscribedUntil       map[cluster.NodeID]time.Duration
 	nextReport, nextRenewal time.Duration
 	// dueAt is when the pending report must go, unless that precedes nextReport.
-	dueAt time.Duration
+	dueAt   time.Duration
+	batches batchSchedule
 }
 
 // NewMachine returns the machine of the aggregator self.
 func NewMachine(self cluster.NodeID, views *cluster.ViewHolder, sender protocol.Sender) *Machine {
 	return &Machine{
-		self: self, views: views, sender: sender, aggregator: New(),
+		self: self, views: views, sender: sender, aggregator: New(), batches: batchSchedule{},
 		subscribedUntil: map[cluster.NodeID]time.Duration{}, unsubscribedUntil: map[cluster.NodeID]time.Duration{},
 	}
 }
@@ -85,15 +86,22 @@ func (m *Machine) watchLogServers(now time.Duration) {
 }
 
 // scheduleReport lets the tails of standby shards wait for the next report of another shard, because no cut depends on them.
+// The other tails wait up to mergeTimeout for the rest of their batch, for which the leader would wait anyway.
 func (m *Machine) scheduleReport(now time.Duration, previousCount int) {
 	if previousCount == 0 {
 		m.dueAt = now + round.BatchTimeout
 	}
-	isUrgent := func(report protocol.SegmentReport) bool {
+	added := m.aggregator.pending[previousCount:]
+	urgentIndex := slices.IndexFunc(added, func(report protocol.SegmentReport) bool {
 		return !m.isStandby[report.Shard] || now < m.lastSubscriptionEnd
+	})
+	if urgentIndex < 0 {
+		return
 	}
-	if m.dueAt > now && slices.ContainsFunc(m.aggregator.pending[previousCount:], isUrgent) {
-		m.dueAt = now
+	if m.batches.addTails(now, added[urgentIndex].Shard, len(added)); m.interval > 0 && m.batches.expectsShard(now) {
+		m.dueAt = min(m.dueAt, now+mergeTimeout)
+	} else {
+		m.dueAt = min(m.dueAt, now)
 	}
 }
 

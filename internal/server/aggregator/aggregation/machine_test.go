@@ -80,3 +80,43 @@ func TestStandbyTailsWaitForAPrimaryTailOrTheirTimeout(t *testing.T) {
 	machine.Step(3*time.Second, protocol.AddressOf(3), &protocol.WatchHeaders{})
 	require.True(t, reportShard(3*time.Second, standbyShard), "a resolver takes its headers")
 }
+
+func TestReportWaitsForTheBusyShardsOfItsBatch(t *testing.T) {
+	const self, firstShard, secondShard, batchInterval = 1, 2, 4, round.MaxBatchInterval
+	view := &cluster.View{
+		Nodes: []cluster.Node{{ID: self, Role: cluster.Aggregator}, {ID: 2, Role: cluster.Aggregator}, {ID: 3, Role: cluster.Resolver}},
+	}
+	for id := cluster.NodeID(1); id <= secondShard; id++ {
+		view.Shards = append(view.Shards, cluster.Shard{ID: cluster.ShardID(id), Members: [3]cluster.NodeID{10 * id, 10*id + 1, 10*id + 2}})
+	}
+	machine := NewMachine(self, cluster.NewViewHolder(view), lastMessages{})
+	var segment protocol.SegmentID
+	reportShard := func(now time.Duration, shard cluster.ShardID, tailCount int) (isSent bool) {
+		report := new(protocol.ReportTails)
+		for range tailCount {
+			added := newReport(1).Segments[0]
+			segment++
+			added.Segment, added.Shard = segment, shard
+			report.Segments = append(report.Segments, added)
+		}
+		for _, member := range view.Shards[shard-1].Members {
+			machine.Step(now, protocol.AddressOf(member), report)
+		}
+		return machine.SendReport(now)
+	}
+	now := time.Second
+	require.True(t, reportShard(now, firstShard, minBusyTailCount), "no shard was busy")
+	require.True(t, reportShard(now+round.MinInterval, secondShard, minBusyTailCount), "the first shard belongs to the next batch")
+
+	now += batchInterval
+	require.False(t, reportShard(now, firstShard, minBusyTailCount))
+	require.True(t, reportShard(now+round.MinInterval, secondShard, minBusyTailCount))
+
+	now += batchInterval
+	require.False(t, reportShard(now, firstShard, 1))
+	require.False(t, machine.SendReport(now+mergeTimeout-1))
+	require.True(t, machine.SendReport(now+mergeTimeout), "the second shard is late")
+
+	now += batchInterval
+	require.True(t, reportShard(now, secondShard, 1), "the first shard was not busy")
+}
