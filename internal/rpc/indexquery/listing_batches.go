@@ -16,7 +16,7 @@ import (
 // A batch waits for more listings for the latency of recent batches, times the group count divided by groupsPerDelayFactor.
 // So it waits longer where that saves more calls, and where the indexers are busy (journal/listing-batches.md).
 const (
-	groupsPerDelayFactor, maxDelayFactor = 4, 6
+	groupsPerDelayFactor, maxDelayFactor = 2, 10
 	maxBatchDelay                        = 100 * time.Millisecond
 )
 
