@@ -23,11 +23,27 @@ const (
 	searchHedgeDelay = time.Second
 )
 
-// ListSearchMembers returns the members that own slots, which lie in one range, in the order in which a search asks them.
-func ListSearchMembers(view *cluster.View, slots cluster.SlotSet) []cluster.NodeID {
-	members := view.GetSlotOwner(slots.GetFirst()).Members
-	offset := int(slots.GetFirst()) / SearchRangeSize % max(len(members), 1)
-	return slices.Concat(members[offset:], members[:offset])
+// GetSearchRange returns the range that has slot.
+func GetSearchRange(slot cluster.Slot) cluster.SlotSet {
+	first := int(slot) / SearchRangeSize * SearchRangeSize
+	return cluster.NewSlotRange(first, first+SearchRangeSize)
+}
+
+// SplitSearchSlots divides the slots of group equally among its members, in their order.
+func SplitSearchSlots(group cluster.Group) (parts []cluster.SlotSet) {
+	remaining := group.Slots
+	for count := max(len(group.Members), 1); count > 0; count-- {
+		parts = append(parts, remaining.TakeFirst(remaining.Len()/count))
+		remaining = remaining.Subtract(parts[len(parts)-1])
+	}
+	return parts
+}
+
+// ListSearchMembers returns the owners of slot in the order in which a search asks them.
+func ListSearchMembers(view *cluster.View, slot cluster.Slot) []cluster.NodeID {
+	group := view.GetSlotOwner(slot)
+	offset := max(slices.IndexFunc(SplitSearchSlots(group), func(part cluster.SlotSet) bool { return part.Contains(slot) }), 0)
+	return slices.Concat(group.Members[offset:], group.Members[:offset])
 }
 
 // SearchFiles asks for the matches of Query in Slots at a published position.

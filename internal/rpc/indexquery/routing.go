@@ -39,7 +39,7 @@ func (r route) listMembers(view *cluster.View) []cluster.NodeID {
 	if r.lastMember == nil {
 		return slices.Clone(view.GetSlotOwner(r.slots.GetFirst()).Members)
 	}
-	members := protocol.ListSearchMembers(view, r.slots)
+	members := protocol.ListSearchMembers(view, r.slots.GetFirst())
 	if index := slices.Index(members, *r.lastMember); index > 0 {
 		members[0], members[index] = members[index], members[0]
 	}

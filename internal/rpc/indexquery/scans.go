@@ -96,7 +96,7 @@ func (s scan[T]) startCursor(fetches prefetcher[T], cursor *scanCursor[T]) *scan
 func (s scan[T]) openCursors(fetches prefetcher[T], slots cluster.SlotSet, after string) (cursors []*scanCursor[T]) {
 	routes := s.client.planRoutes(slots)
 	if s.isByRange {
-		routes = splitByRange(routes)
+		routes = s.client.splitByRange(routes)
 	}
 	for _, destination := range routes {
 		cursor := &scanCursor[T]{route: destination, pageBytes: destination.computePageBytes(), isContinued: s.isByRange, after: after}

@@ -48,12 +48,17 @@ func (c *Client) SearchFiles(ctx context.Context, position uint64, query search.
 	}.iterate(ctx)
 }
 
-// splitByRange gives each range of slots its own member, so that a group builds and keeps each filter once.
-func splitByRange(routes []route) (parts []route) {
+// splitByRange gives each slot its own member, so that a group builds and keeps each filter once. Each part lies in one range.
+func (c *Client) splitByRange(routes []route) (parts []route) {
+	view := c.dialer.Views.Get()
 	for _, whole := range routes {
-		for first := 0; first < cluster.SlotCount; first += protocol.SearchRangeSize {
-			if slots := whole.slots.Intersect(cluster.NewSlotRange(first, first+protocol.SearchRangeSize)); !slots.IsEmpty() {
-				parts = append(parts, route{slots: slots, viewVersion: whole.viewVersion, lastMember: new(cluster.NodeID)})
+		owner := view.GetSlotOwner(whole.slots.GetFirst())
+		// The last element is empty unless view is newer than whole.
+		for _, slots := range append(protocol.SplitSearchSlots(owner), whole.slots.Subtract(owner.Slots)) {
+			for remaining := slots.Intersect(whole.slots); !remaining.IsEmpty(); {
+				part := remaining.Intersect(protocol.GetSearchRange(remaining.GetFirst()))
+				parts = append(parts, route{slots: part, viewVersion: whole.viewVersion, lastMember: new(cluster.NodeID)})
+				remaining = remaining.Subtract(part)
 			}
 		}
 	}

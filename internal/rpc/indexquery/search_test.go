@@ -18,7 +18,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/calltest"
 )
 
-func TestSearchAsksTheMemberOfARangeEvenAfterItsFailure(t *testing.T) {
+func TestSearchAsksTheMemberOfASlotEvenAfterItsFailure(t *testing.T) {
 	var mutex sync.Mutex
 	var isFailing atomic.Bool
 	askedSlots, nodes := make([]cluster.SlotSet, 3), make([]*calltest.Node, 3)
@@ -32,7 +32,8 @@ func TestSearchAsksTheMemberOfARangeEvenAfterItsFailure(t *testing.T) {
 				}
 				mutex.Lock()
 				defer mutex.Unlock()
-				askedSlots[index].Add(request.Slots.GetFirst())
+				assert.True(t, protocol.GetSearchRange(request.Slots.GetFirst()).ContainsAll(request.Slots))
+				askedSlots[index] = askedSlots[index].Union(request.Slots)
 				if request.StartAfter == "" {
 					return &protocol.SearchPage{After: "path"}, nil
 				}
@@ -49,7 +50,9 @@ func TestSearchAsksTheMemberOfARangeEvenAfterItsFailure(t *testing.T) {
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
-	for rangeIndex := range cluster.SlotCount / protocol.SearchRangeSize {
-		require.True(t, askedSlots[rangeIndex%len(nodes)].Contains(cluster.Slot(rangeIndex*protocol.SearchRangeSize)), "range %d", rangeIndex)
+	for index, expected := range []cluster.SlotSet{
+		cluster.NewSlotRange(0, 341), cluster.NewSlotRange(341, 682), cluster.NewSlotRange(682, cluster.SlotCount),
+	} {
+		require.True(t, askedSlots[index].ContainsAll(expected), "member %d", index)
 	}
 }

@@ -40,7 +40,7 @@ func (h *searchHandler) searchFiles(ctx context.Context, request *protocol.Searc
 func (h *searchHandler) GetHead(slot cluster.Slot) change.Head { return h.store.GetHead(slot) }
 
 func (h *searchHandler) IsFirstMember(slots cluster.SlotSet) bool {
-	return slices.Index(protocol.ListSearchMembers(h.environment.Views.Get(), slots), h.environment.Self.ID) == 0
+	return slices.Index(protocol.ListSearchMembers(h.environment.Views.Get(), slots.GetFirst()), h.environment.Self.ID) == 0
 }
 
 func (h *searchHandler) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {

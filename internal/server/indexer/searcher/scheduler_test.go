@@ -9,6 +9,7 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/model/change"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/search"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
@@ -81,5 +82,24 @@ func TestOnlyTheIdleIndexOfAnotherMemberIsDiscarded(t *testing.T) {
 		isFirstMember := step == 3 || step == 4
 		f.DropIdleShards(1, func(cluster.SlotSet) bool { return isFirstMember })
 		require.Equal(t, expected, f.GetByteCount() > 0, "step %d", step)
+	}
+}
+
+func TestPartsOfOneRangeHaveTheirOwnShards(t *testing.T) {
+	f := newFixture(t)
+	first := testSlots.TakeFirst(protocol.SearchRangeSize / 2)
+	for round, text := range []string{"first text", "second text"} {
+		for _, path := range testPaths {
+			f.appendRow(f.store.writeFile(path, []byte(text), change.ModeFile))
+		}
+		matchCount := 0
+		for _, pattern := range []string{text, "rareIdentifierName"} {
+			for _, slots := range []cluster.SlotSet{first, testSlots.Subtract(first)} {
+				request := protocol.SearchFiles{Slots: slots, Position: f.store.GetHead(0).Position, Query: search.Query{Pattern: pattern}}
+				matchCount += len(f.collectMatches(request, func() {}))
+			}
+		}
+		require.Equal(t, len(testPaths), matchCount)
+		require.EqualValues(t, (round+1)*len(testPaths), f.ReadFileCount.Load())
 	}
 }

@@ -158,8 +158,7 @@ func (s *Searcher) compilePattern(query *search.Query) (compiled compiledPattern
 
 // SearchPage needs slots that are complete through the request's position. It waits, so a handler must be suspended.
 func (s *Searcher) SearchPage(ctx context.Context, request *protocol.SearchFiles) (_ *protocol.SearchPage, err error) {
-	first := int(request.Slots.GetFirst()) / protocol.SearchRangeSize * protocol.SearchRangeSize
-	if request.Slots.IsEmpty() || !cluster.NewSlotRange(first, first+protocol.SearchRangeSize).ContainsAll(request.Slots) {
+	if request.Slots.IsEmpty() || !protocol.GetSearchRange(request.Slots.GetFirst()).ContainsAll(request.Slots) {
 		return nil, apierror.New(apierror.InvalidArgument, "the slots of a search must lie in one range of %d", protocol.SearchRangeSize)
 	}
 	page := &pageBuilder{searcher: s, query: &request.Query, permits: permits{scheduler: s.scheduler}}

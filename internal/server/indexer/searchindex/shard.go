@@ -94,6 +94,8 @@ func newShard(index *Index, slots cluster.SlotSet) *Shard {
 	return &Shard{index: index, slots: slots, Loaded: make(chan struct{})}
 }
 
+func (s *Shard) hasAny(slots cluster.SlotSet) bool { return !s.slots.Intersect(slots).IsEmpty() }
+
 func (s *Shard) isOverBudget(percent int64) bool {
 	return s.index.GetByteCount() > s.index.maxBytes*percent/100
 }
