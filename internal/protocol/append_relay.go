@@ -9,8 +9,8 @@ import (
 
 func init() { register[RelayBatch](6) }
 
-// MaxRelayedRecordBytes bounds the payload of a relayed record. A larger one fills its own packets, and would cost its relay two copies.
-const MaxRelayedRecordBytes = 32 << 10
+// MaxRelayedRecordBytes bounds the payload of a relayed record. Two copies of a larger one cost its relay more than the packets that they save.
+const MaxRelayedRecordBytes = 12 << 10
 
 // RelayBatch is what one log server has collected for another in one flush interval.
 type RelayBatch struct {
@@ -20,6 +20,8 @@ type RelayBatch struct {
 	RevokedTokenCount uint32
 	// ReadCount is the number of socket reads in which the sender received Appends.
 	ReadCount uint32
+	// SentAt is the sender's uptime in nanoseconds, from which the receiver computes how long batches wait.
+	SentAt uint64
 	// Tails are the sender's acknowledgements for writers whose relay is the receiver.
 	Tails []SignedTail
 }
@@ -29,6 +31,7 @@ func (m *RelayBatch) Code(c *codec.Coder) {
 	codec.Values(c, &m.Appends)
 	codec.Uint(c, &m.RevokedTokenCount)
 	codec.Uint(c, &m.ReadCount)
+	codec.Uint(c, &m.SentAt)
 	codec.Values(c, &m.Tails)
 }
 

@@ -23,6 +23,7 @@ type appendTraffic struct {
 	clientShare, batchShare float64
 	// relayShares has the fraction of the saves that each log server relayed.
 	relayShares map[protocol.Address]float64
+	pulledCount int
 	p99, max    time.Duration
 }
 
@@ -38,6 +39,10 @@ func (r *overloadRun) measureAppendTraffic(rate float64, duration time.Duration)
 			traffic.clientShare += share
 		case *protocol.RelayBatch:
 			traffic.batchShare += share
+		case *protocol.PulledRecords:
+			for _, run := range message.Runs {
+				traffic.pulledCount += len(run.Records)
+			}
 		}
 	}
 	r.offerLoad(rate, duration)
@@ -124,6 +129,20 @@ func TestAppendRelayThatIsSlowLosesWriters(t *testing.T) {
 			if traffic.p99 > healthy.p99+100*time.Millisecond || traffic.clientShare > 2.3 {
 				run.fail("the traffic is %+v with a slow relay, and %+v without", traffic, healthy)
 			}
+		}
+	})
+}
+
+func TestAppendRelayBacklogIsNotAlsoPulled(t *testing.T) {
+	runRelayScenario(t, func(run *overloadRun, servers []*process, _ appendTraffic) {
+		slow := servers[0].processor
+		slow.usage = usage{}
+		run.offerLoad(relaySaveRate, time.Second)
+		slow.times = serviceTimes{bytes: 0.7 / slow.usage.bytes} // it is 70% busy
+		slow.addTask(mainQueue, func() { slow.busyUntil += pauseDuration })
+		traffic := run.measureAppendTraffic(relaySaveRate, 2*pauseDuration)
+		if limit := int(relaySaveRate * pauseDuration.Seconds() / 50); traffic.pulledCount > limit {
+			run.fail("%d records were pulled after a pause, expected at most %d", traffic.pulledCount, limit)
 		}
 	})
 }

@@ -348,6 +348,7 @@ func (a *acknowledger) ensureMessage(writer protocol.Address) *protocol.Acknowle
 func (a *acknowledger) routeTail(s *segment, signed protocol.SignedTail) {
 	switch s.route.relay {
 	case 0:
+		a.passCollected(s)
 		message := a.ensureMessage(s.writer)
 		message.Tails = append(message.Tails, signed)
 	case a.config.Self:

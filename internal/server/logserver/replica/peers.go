@@ -27,6 +27,7 @@ type peer struct {
 	stalled     bool
 	pull        *pull
 	pullTimeout time.Duration
+	backlog     relayBacklog
 }
 
 func (p *peer) getBit() peerSet { return 1 << p.index }
@@ -80,6 +81,7 @@ func (r *Replica) resetPeerState(p *peer) {
 		s.divergedPeers &^= p.getBit()
 	}
 	r.filler.forgetPeer(p)
+	p.backlog = relayBacklog{}
 }
 
 // announceTails tells each peer the tails that it is not known to have reached.

@@ -41,7 +41,7 @@ type route struct {
 func (a *acknowledger) setRoute(s *segment, relay cluster.NodeID, sequence uint64) {
 	if relay == 0 || sequence > s.route.sequence {
 		s.route.relay, s.route.sequence = relay, max(s.route.sequence, sequence)
-		a.passCollected(s)
+		a.passCollectedIfDue(s)
 	}
 }
 
@@ -49,29 +49,42 @@ func (a *acknowledger) collectTail(s *segment, replica cluster.NodeID, signed pr
 	if index := s.FindReplica(replica); index >= 0 {
 		s.route.collected = append(s.route.collected, protocol.RelayedTail{Replica: replica, SignedTail: signed})
 		s.route.tails[index] = max(s.route.tails[index], signed.Tail)
+		a.passCollectedIfDue(s)
+	}
+}
+
+func (r *route) computeQuorumTail() uint64 {
+	tails := r.tails
+	slices.Sort(tails[:])
+	return tails[cluster.ReplicaCount-cluster.Quorum]
+}
+
+// passCollectedIfDue retains acknowledgements that cannot make a further record durable, if the writer will get another message.
+func (a *acknowledger) passCollectedIfDue(s *segment) {
+	isDue := true
+	switch s.route.relay {
+	case a.config.Self:
+		isDue = s.route.computeQuorumTail() > s.route.quorumTail
+	case 0:
+		isDue = slices.Max(s.route.tails[:]) > s.route.quorumTail
+	}
+	if isDue || len(s.route.collected) >= maxCollectedTails {
 		a.passCollected(s)
 	}
 }
 
-// passCollected retains acknowledgements only while this server is the relay, and they make no further record durable.
 func (a *acknowledger) passCollected(s *segment) {
-	if len(s.route.collected) == 0 {
-		return
-	}
-	tails := s.route.tails
-	slices.Sort(tails[:])
-	quorumTail := tails[cluster.ReplicaCount-cluster.Quorum]
-	if s.route.relay == a.config.Self && quorumTail <= s.route.quorumTail && len(s.route.collected) < maxCollectedTails {
-		return
-	}
-	if s.writer != 0 {
+	if len(s.route.collected) > 0 && s.writer != 0 {
 		message := a.ensureMessage(s.writer)
 		message.Relayed = append(message.Relayed, s.route.collected...)
 	}
-	s.route.collected, s.route.quorumTail = s.route.collected[:0], quorumTail
+	s.route.collected, s.route.quorumTail = s.route.collected[:0], s.route.computeQuorumTail()
 }
 
 func (r *Replica) handleRelayBatch(now time.Duration, from cluster.NodeID, batch *protocol.RelayBatch, validations []Validation) {
+	if p := r.peers.findPeer(protocol.AddressOf(from)); p != nil {
+		p.backlog.addBatch(now, time.Duration(batch.SentAt))
+	}
 	for _, signed := range batch.Tails {
 		if s := r.segments.byID[signed.Segment]; s != nil {
 			r.acknowledger.collectTail(s, from, signed)
@@ -98,6 +111,8 @@ func (r *Replica) handleRelayBatch(now time.Duration, from cluster.NodeID, batch
 type relayQueue struct {
 	config  *Config
 	batches []queuedBatch
+	// full has the batches that leave at the end of the current step.
+	full []queuedBatch
 	// sendAt is valid while batches is not empty.
 	sendAt time.Duration
 	// hasAppends and hasTails describe what the current step has queued.
@@ -114,7 +129,7 @@ type queuedBatch struct {
 	hasCountedRead bool
 }
 
-// reserveBytes returns the batch for a peer. It first sends one that is full.
+// reserveBytes returns the batch for a peer.
 func (q *relayQueue) reserveBytes(to cluster.NodeID, byteCount int) *queuedBatch {
 	index := slices.IndexFunc(q.batches, func(batch queuedBatch) bool { return batch.to == to })
 	if index < 0 {
@@ -122,8 +137,7 @@ func (q *relayQueue) reserveBytes(to cluster.NodeID, byteCount int) *queuedBatch
 	}
 	batch := &q.batches[index]
 	if batch.message != nil && batch.byteCount+byteCount > maxRelayBatchBytes {
-		q.config.Sender.Send(protocol.AddressOf(to), batch.message)
-		batch.message, batch.byteCount = nil, 0
+		q.full, batch.message, batch.byteCount = append(q.full, *batch), nil, 0
 	}
 	if batch.message == nil {
 		batch.message = &protocol.RelayBatch{RevokedTokenCount: uint32(len(q.config.Views.Get().RevokedTokens))}
@@ -164,12 +178,17 @@ func (q *relayQueue) sendBatches(now, batchInterval time.Duration) {
 	for index := range q.batches {
 		q.batches[index].hasCountedRead = false
 	}
-	if now < q.sendAt {
-		return
+	if q.sendAll(now, &q.full); now >= q.sendAt {
+		q.sendAll(now, &q.batches)
+		q.sendAt = 0
 	}
-	for _, batch := range q.batches {
+}
+
+func (q *relayQueue) sendAll(now time.Duration, batches *[]queuedBatch) {
+	for _, batch := range *batches {
+		batch.message.SentAt = uint64(now)
 		q.config.Sender.Send(protocol.AddressOf(batch.to), batch.message)
 	}
-	clear(q.batches)
-	q.batches, q.sendAt = q.batches[:0], 0
+	clear(*batches)
+	*batches = (*batches)[:0]
 }

@@ -131,16 +131,16 @@ func TestLargeRecordIsNotRelayed(t *testing.T) {
 }
 
 func TestRelayBatchesStayOffTheBulkConnection(t *testing.T) {
-	const recordCount = 20
+	const recordCount = 60
 	shard, a, b, _ := newTestShard(t, 1)
 	segment := shard.openSegment()
 	var requests []protocol.Message
 	for sequence := range uint64(recordCount) {
-		grant, record := protocol.SignGrant(grantKey, &segment.Segment), makeRecord(sequence+1, 30<<10)
+		grant, record := protocol.SignGrant(grantKey, &segment.Segment), makeRecord(sequence+1, 10<<10)
 		requests = append(requests, &protocol.Append{Segment: segment.ID, Grant: grant, Record: record, IsRelayed: true})
 	}
 	a.StepBatch(shard.now, writerAddress, requests, a.ValidateMessages(requests))
-	require.Len(t, shard.inFlight, 2*recordCount/4)
+	require.Len(t, shard.inFlight, 2*recordCount/12)
 	for _, sent := range shard.inFlight {
 		require.LessOrEqual(t, sent.message.(*protocol.RelayBatch).GetPayloadSize(), maxRelayBatchBytes)
 	}
