@@ -60,16 +60,22 @@ type Loss struct {
 	Description string
 	// FirstAttempt is the lowest of a file that is known to be lost.
 	FirstAttempt uint64
+	// History has the lost files of that kind.
+	History []checkpoint.File
 }
 
 // FindLoss checks every file that targets name. It passes the others to visitIntact, unless that is nil, perhaps several times.
 func (i *Inventory) FindLoss(ctx context.Context, visitIntact func(checkpoint.File), targets ...checkpoint.Checkpoint) (Loss, error) {
 	var first error
+	var history []checkpoint.File
 	isLost, firstAttempt := map[checkpoint.File]bool{}, ^uint64(0)
 	err := i.store.VisitFiles(ctx, func(entry checkpoint.Entry) error {
 		err := i.checkFile(ctx, entry.File)
 		if IsLoss(err) {
 			first, isLost[entry.File], firstAttempt = cmp.Or(first, err), true, min(firstAttempt, entry.File.Attempt)
+			if entry.Kind == checkpoint.History {
+				history = append(history, entry.File)
+			}
 			return nil
 		}
 		if err == nil && visitIntact != nil && entry.File.Size > 0 {
@@ -83,7 +89,7 @@ func (i *Inventory) FindLoss(ctx context.Context, visitIntact func(checkpoint.Fi
 	if err != nil || first == nil {
 		return Loss{}, err
 	}
-	loss := Loss{first.Error(), firstAttempt}
+	loss := Loss{first.Error(), firstAttempt, history}
 	if len(isLost) > 1 {
 		loss.Description += fmt.Sprintf(", and at least %d files are affected", len(isLost))
 	}

@@ -124,7 +124,7 @@ func (a *Archiver) isAttemptDue() bool {
 	isCollecting := a.marked.CollectedGeneration < retention.Generation || points.PurgeGeneration < retention.PurgeGeneration
 	isAwaited := a.backupGoal != 0 || isCollecting && a.Now >= a.maintenanceRetry.retryAt
 	if a.State.Damage.AffectsLastCheckpoint() {
-		isAwaited = a.rebuilder.isDue()
+		isAwaited = a.rebuilder.isDue() || len(a.rebuilder.listAcceptedHistory()) > 0 && a.Now >= a.maintenanceRetry.retryAt
 	}
 	// An idle cluster too must expire its restore points.
 	isPointDue := a.marked.Number != 0 && points.IsHourlyDue(a.Now-a.markedAt, a.Limits.RestorePointInterval)

@@ -23,6 +23,8 @@ type checkpointAttempt struct {
 	// base is the checkpoint that the jobs continue. In a rebuild it precedes the last one.
 	base      checkpoint.Checkpoint
 	isRebuild bool
+	// lostHistory is that of the HistoryJob.
+	lostHistory []checkpoint.File
 	// isPartial means that planned may precede the last cut. archived is then rewound before its upload.
 	isPartial bool
 	stall     stallDetector
@@ -66,6 +68,7 @@ func (a *Archiver) startAttempt() {
 	if started.base, started.isRebuild = a.marked.Checkpoint, a.rebuilder.isDue(); started.isRebuild {
 		started.base = *a.rebuilder.base
 	}
+	started.lostHistory = a.rebuilder.listAcceptedHistory()
 	a.attempt, a.nextAttempt = started, a.Now+a.Limits.CheckpointInterval
 }
 

@@ -23,6 +23,8 @@ type archiveCheck struct {
 	// base is the first intact candidate, if the marker's own checkpoint is damaged.
 	base  *checkpoint.Checkpoint
 	files []checkpoint.File
+	// lostHistory has the lost history files of the marker's own checkpoint.
+	lostHistory []checkpoint.File
 	// lacksClaim means that the archive was emptied, unmounted or replaced.
 	lacksClaim bool
 }
@@ -61,7 +63,7 @@ func (c *archiveCheck) locateLoss(ctx context.Context, inventory *archive.Invent
 			c.damage.Points = append(c.damage.Points, protected.Number)
 		}
 	}
-	if c.damage.Description = last.Description; last.Description == "" {
+	if c.damage.Description, c.lostHistory = last.Description, last.History; last.Description == "" {
 		return nil
 	}
 	for _, candidate := range c.candidates {

@@ -66,6 +66,7 @@ func (a *Archiver) sendJob(node cluster.NodeID, id protocol.JobID, losses cluste
 		IsRebuild: a.attempt.isRebuild, SkipsRewrites: a.attempt.isPartial || a.State.Damage.AffectsLastCheckpoint(),
 		HoldsTrimming: a.State.Damage.HoldsTrimming(), Outage: a.State.Outage.Outage,
 		IsArchiveLossAccepted: a.attempt.isRebuild && a.State.Damage.IsPermanent, RunningMembers: a.listOtherRunningMembers(id, node),
+		LostHistory: a.attempt.lostHistory,
 	})
 }
 

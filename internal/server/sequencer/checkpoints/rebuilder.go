@@ -30,6 +30,10 @@ type rebuilder struct {
 	// lastHourly is the number of this term's last hourly point. A check of an earlier checkpoint may say nothing about the later ones.
 	lastHourly uint64
 	retry      retryState
+	// lostHistory belongs to the damage with lostHistoryDescription. replacedNumber is the last checkpoint that was to replace such files.
+	lostHistory            []checkpoint.File
+	lostHistoryDescription string
+	replacedNumber         uint64
 }
 
 // listCandidates returns the checkpoints that a rebuild may continue, newest first. Apart from the last, which is the empty one,
@@ -51,7 +55,9 @@ func (r *rebuilder) isBase(candidate checkpoint.Checkpoint) bool {
 	return r.base != nil && *r.base == candidate
 }
 
-func (r *rebuilder) isDue() bool { return r.base != nil && r.archiver.Now >= r.retry.retryAt }
+func (r *rebuilder) isDue() bool {
+	return r.base != nil && r.archiver.Now >= r.retry.retryAt && len(r.listAcceptedHistory()) == 0
+}
 
 func (r *rebuilder) hasFailed() bool { return r.retry.failure != "" }
 
@@ -69,6 +75,11 @@ func (r *rebuilder) recordCheck(isDamaged bool, base *checkpoint.Checkpoint) {
 func (r *rebuilder) recordCommit() {
 	a := r.archiver
 	r.recent = append(r.recent[max(len(r.recent)-maxRecentCount, 0):], a.marked.Checkpoint)
+	if a.attempt != nil && len(a.attempt.lostHistory) > 0 {
+		r.base, r.lostHistory, r.replacedNumber = nil, nil, a.marked.Number
+		a.scrubber.outdatedID = a.scrubber.startedID
+		a.scrubber.requestCheck()
+	}
 	// A rebuilt checkpoint is an hourly point, whichever cycle or leader has written its marker.
 	if points := a.marked.RestorePoints.Points; len(points) > 0 && points[len(points)-1].Number == a.marked.Number &&
 		points[len(points)-1].IsHourly {

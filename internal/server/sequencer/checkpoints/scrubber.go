@@ -117,10 +117,11 @@ func (s *scrubber) startCheck() {
 func (s *scrubber) recordDamage(check *archiveCheck, finish func(error)) {
 	a, damage := s.archiver, check.damage
 	isDamaged := damage.AffectsLastCheckpoint()
-	if isDamaged && check.marker.Number < a.rebuilder.lastHourly {
+	if isDamaged && check.marker.Number < max(a.rebuilder.lastHourly, a.rebuilder.replacedNumber) {
 		check.base = nil // the check that is due decides whether the later checkpoints are damaged too
 	} else {
 		a.rebuilder.recordCheck(isDamaged, check.base)
+		a.rebuilder.recordLostHistory(check)
 	}
 	damage.IsPermanent = a.State.Damage.IsPermanent && a.State.Damage.Description == damage.Description
 	damage.CorruptFiles = damage.CorruptFiles[:min(len(damage.CorruptFiles), maxRecordedFileCount)]
