@@ -17,11 +17,10 @@ None of these is confirmed.
 
 - A slow S3 service may collapse under reads. A try is abandoned after 1 s without progress, while each query opens up to 64 tables. In one run on saturated cores almost no read ended for 30 s, and 399 timeouts were not fully diagnosed.
 - Six saves waited over 3 s after a disk had frozen for 6 s. One read of the history failed around a host's power loss.
-- Deleting a restore's source during its background copy left a hold that neither `backup --rebuild` nor `accept-data-loss archive` ended. It was seen once.
-- With many loaded shards, a brief lapse of a shard's completeness may restart a drain's read of the archive.
 - A restore during a shard's retirement drops `RetiredShards.Count`, so its spares may never form a shard. It was seen once.
-- `cutlog show N` at the oldest position printed only `position_expired`, if N replaced a version. It was seen once.
 - The import model's seed 8 fails: an import that is resumed from a shallower clone needs `--on-conflict`, which its error does not advise. The model has run 294 seeds.
+
+Three further leads are closed: [a deleted source of a restore](bugs/lost-source-of-a-restore-held-trimming.md), [the restarted read of a drain](bugs/removals-reread-the-archive.md), and [`show` at the oldest position](bugs/collected-base-was-shown-as-absent.md).
 
 ## Not in the simulator
 

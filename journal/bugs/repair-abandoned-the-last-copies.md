@@ -23,7 +23,7 @@ A retirement removes the shard's draining servers too. `node remove --force --ac
 The first design had a drain wait for a checkpoint of its start. That is unnecessary, because the spare copies all that is not covered, and it can deadlock: the failure may be what stops checkpoints.
 A listing for drains was rejected, because three replacements in turn then lose a corrupt object exactly as a retirement did.
 
-**Cost.** Each removal reads the whole archive, without pacing; removals that overlap share a pass. That was not measured on a large archive. The spare serves meanwhile, so redundancy does not wait.
+**Cost.** Each removal reads the whole archive, without pacing; removals that overlap share a pass. [A large archive is now read less often](removals-reread-the-archive.md). The spare serves meanwhile, so redundancy does not wait.
 During an outage of the archive no drain ends, and a forced removal needs `--accept-data-loss`. A shard can have three draining servers, so it then gets at most three new members.
 
 **Tests.** `TestArchiveLossDuringRepairs` checks every 5 ms of simulated time that some server of the view can read each record which the archive has lost. Its mutants restore each old behaviour.

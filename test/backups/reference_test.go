@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/platform/bucket"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
@@ -25,6 +26,20 @@ func startRefusingS3(t *testing.T, isRefused func(*http.Request) bool) string {
 		http.Error(writer, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 		return true
 	}}).Start(t)
+}
+
+// restoreWithoutCopy restores source by reference. The new archive refuses the copied packs until isCopyRefused is cleared.
+func restoreWithoutCopy(source *fixture) (_ *fixture, isCopyRefused *atomic.Bool) {
+	t, isCopyRefused := source.t, new(atomic.Bool)
+	isCopyRefused.Store(true)
+	sourceKeys := listKeys(t, source.archiveURL, "packs/")
+	f := &fixture{t: t, position: source.position}
+	f.archiveURL = startRefusingS3(t, func(request *http.Request) bool {
+		isCopy := func(key string) bool { return strings.HasSuffix(request.URL.Path, key) }
+		return isCopyRefused.Load() && request.Method == http.MethodPut && slices.ContainsFunc(sourceKeys, isCopy)
+	})
+	f.Cluster = testcluster.Restore(t, source.archiveURL, "--archive", f.archiveURL, "--restore-copy-timeout", "0s", "--sequencers", "1")
+	return f, isCopyRefused
 }
 
 func listKeys(t *testing.T, address, directory string) (keys []string) {
@@ -42,15 +57,7 @@ func TestRestoreByReferenceServesBeforeItsCopy(t *testing.T) {
 	source := startFixture(t)
 	source.saveVersions(3)
 	source.backUp()
-	var isCopyRefused atomic.Bool
-	isCopyRefused.Store(true)
-	sourceKeys := listKeys(t, source.archiveURL, "packs/")
-	targetURL := startRefusingS3(t, func(request *http.Request) bool {
-		isCopy := func(key string) bool { return strings.HasSuffix(request.URL.Path, key) }
-		return isCopyRefused.Load() && request.Method == http.MethodPut && slices.ContainsFunc(sourceKeys, isCopy)
-	})
-	f := &fixture{t: t, position: 3}
-	f.Cluster = testcluster.Restore(t, source.archiveURL, "--archive", targetURL, "--restore-copy-timeout", "0s", "--sequencers", "1")
+	f, isCopyRefused := restoreWithoutCopy(source)
 	f.saveVersions(1)
 	f.WaitForProblem("the restore is incomplete, so nothing is trimmed")
 	f.runFailingCommand("backup", "--timeout", "1s")
@@ -72,7 +79,7 @@ func TestRestoreByReferenceServesBeforeItsCopy(t *testing.T) {
 	source.KillAll()
 	f.KillAll()
 	require.NoError(t, os.RemoveAll(source.archiveDirectory))
-	requireRestore(t, targetURL, 4)
+	requireRestore(t, f.archiveURL, 4)
 }
 
 func TestRestoreCopiesFirstFromAReadOnlySource(t *testing.T) {
@@ -90,4 +97,26 @@ func TestRestoreCopiesFirstFromAReadOnlySource(t *testing.T) {
 	isGone.Store(true)
 	require.Equal(t, "2\n", restored.Run("backup", "--verify"))
 	require.Equal(t, "1", restored.Run("cat", "file", "--at", "1"))
+}
+
+func TestLostSourceOfARestoreCanBeGivenUp(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t)
+	source.saveAndBackUp(3)
+	source.KillAll()
+	f, isCopyRefused := restoreWithoutCopy(source)
+	f.saveVersions(1)
+	f.WaitForProblem("access is denied")
+	f.runFailingCommand("cluster", "accept-data-loss", "archive") // the source is intact
+
+	require.NoError(t, os.RemoveAll(source.archiveDirectory))
+	isCopyRefused.Store(false)
+	f.WaitForProblem("if the source is gone for good")
+	f.Run("cluster", "accept-data-loss", "archive")
+	f.WaitForStatus(func(status *cluster.Status) error { // whether the rebuild succeeds depends on what the nodes had downloaded
+		if strings.Contains(fmt.Sprint(status.Problems), "the restore is incomplete") {
+			return fmt.Errorf("problems are %q, expected the end of the restore", status.Problems)
+		}
+		return nil
+	})
 }

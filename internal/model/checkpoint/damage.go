@@ -10,7 +10,7 @@ import (
 type Damage struct {
 	// Description is empty unless the last checkpoint is damaged.
 	Description string
-	// IsPermanent means that an operator has accepted the loss that Description names.
+	// IsPermanent means that an operator has accepted the loss that Description names, or with IsCopyPending, that of the source.
 	IsPermanent bool
 	// IsCopyPending is set by a restore, until the leader has copied the checkpoint from the source, and checked the copy.
 	IsCopyPending bool

@@ -28,6 +28,9 @@ const (
 	lossConfirmationCount = 3
 )
 
+// ErrSourceLost means that a restore's copy has failed, and that its pin in the source cannot be read either.
+var ErrSourceLost = errors.New("the source is lost or unreachable")
+
 // restoreChoice is the checkpoint of a restore.
 type restoreChoice struct {
 	checkpoint.Checkpoint
@@ -156,6 +159,8 @@ func (s Store) OmitReferences() Store {
 type BackgroundCopy struct {
 	// HistoryID must have claimed the target.
 	HistoryID string
+	// IsSourceLossAccepted lets Run succeed in place of ErrSourceLost.
+	IsSourceLossAccepted bool
 	// Source is the URL of the source, once Run has found a copy pending. It and the progress may be read during Run.
 	Source atomic.Pointer[string]
 	CopyProgress
@@ -166,20 +171,25 @@ type BackgroundCopy struct {
 	missingCount, failureCount int
 }
 
-// confirmLoss returns partialErr, the result of a copy, until its missing packs are known to be lost.
-func (c *BackgroundCopy) confirmLoss(ctx context.Context, copier *copier, choice restoreChoice, partialErr error) error {
+// confirmLoss returns copyErr until the packs that the copy has missed are known to be lost, or are given up.
+func (c *BackgroundCopy) confirmLoss(ctx context.Context, copier *copier, choice restoreChoice, copyErr error) error {
 	// An unmounted source lacks the pin too.
 	if err := copier.source.readRecord(ctx, formatPinKey(choice.pinOwner, choice.Checkpoint), new(checkpoint.Checkpoint)); err != nil {
-		c.failureCount = 0
+		if c.failureCount, err = 0, fmt.Errorf("%w: %w; %w", ErrSourceLost, copyErr, err); c.IsSourceLossAccepted {
+			c.Warning, err = err, nil
+		}
 		return err
+	}
+	if !errors.Is(copyErr, errPartialCopy) {
+		return copyErr
 	}
 	if missingCount := copier.countMissingPacks(); missingCount != c.missingCount {
 		c.missingCount, c.failureCount = missingCount, 0
 	}
 	if c.failureCount++; c.failureCount < lossConfirmationCount {
-		return partialErr
+		return copyErr
 	}
-	c.Warning = partialErr
+	c.Warning = copyErr
 	return nil
 }
 
@@ -217,8 +227,8 @@ func (c *BackgroundCopy) Run(ctx context.Context, target Store) error {
 		}
 		copier := newCopier(source, own, &c.CopyProgress)
 		copier.workerCount, copier.checkPending = backgroundWorkerCount, checkPending
-		if err = copier.copyCheckpoint(ctx, loaded.Checkpoint); errors.Is(err, errPartialCopy) {
-			err = c.confirmLoss(ctx, copier, loaded.restoreChoice, err)
+		if err = copier.copyCheckpoint(ctx, loaded.Checkpoint); err != nil {
+			err = cmp.Or(c.confirmLoss(ctx, copier, loaded.restoreChoice, err), checkTarget(ctx))
 		}
 		if err == nil {
 			err = own.readOrCreateRecord(ctx, completionKey, new(ownerID))

@@ -151,6 +151,7 @@ func (a *Archiver) DescribeDamage() string {
 func (c *Controller) PlanDamageAcceptance() (*state.Command, error) {
 	a, damage := c.GetArchiver(), &c.State.Damage
 	switch {
+	case a != nil && damage.IsCopyPending && a.restoreCopy.isSourceLost:
 	case c.State.Outage.HoldsTrimming() && !damage.HoldsTrimming():
 		return c.State.PlanOutage(true, true), nil
 	case a == nil || !damage.AffectsLastCheckpoint():

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/archive"
 )
 
@@ -13,8 +14,10 @@ import (
 type restoreCopy struct {
 	archiver              *Archiver
 	isRunning, isFinished bool
-	task                  archive.BackgroundCopy
-	retry                 retryState
+	// isSourceLost is the result of the last run.
+	isSourceLost bool
+	task         archive.BackgroundCopy
+	retry        retryState
 }
 
 func (r *restoreCopy) tick() {
@@ -25,9 +28,9 @@ func (r *restoreCopy) tick() {
 	if r.isRunning || r.isFinished || a.Now < r.retry.retryAt {
 		return
 	}
-	r.isRunning, r.task.HistoryID = true, a.State.View.HistoryID
+	r.isRunning, r.task.HistoryID, r.task.IsSourceLossAccepted = true, a.State.View.HistoryID, a.State.Damage.IsPermanent
 	a.checkpoints.startTask(r.task.Run, func(err error) {
-		if r.isRunning, r.isFinished = false, err == nil; err != nil {
+		if r.isRunning, r.isFinished, r.isSourceLost = false, err == nil, errors.Is(err, archive.ErrSourceLost); err != nil {
 			a.isVerified = a.isVerified && !errors.Is(err, archive.ErrEmptied)
 			a.recordFailure(&r.retry, "the copy of the restored checkpoint failed: "+err.Error())
 		} else if r.task.Warning != nil {
@@ -49,6 +52,10 @@ func (a *Archiver) DescribeRestoreCopy() string {
 		*source, r.task.CopiedBytes.Load()>>20, r.task.TotalBytes.Load()>>20)
 	if r.retry.failure != "" {
 		description += "; earlier, " + r.retry.failure
+	}
+	if r.isSourceLost {
+		description += "; if the source is gone for good, give up what was not copied with `cutlog cluster accept-data-loss " +
+			protocol.ArchiveLossName + "`"
 	}
 	return description
 }

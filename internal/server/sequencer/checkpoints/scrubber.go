@@ -3,6 +3,7 @@ package checkpoints
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	maxUrgentBatchCount = 8
 	// maxRecordedFileCount bounds the corrupt files in the state. This term remembers the others.
 	maxRecordedFileCount = 256
+	// An urgent pass over a large archive counts for the removals during reuseIntervalCount intervals between restore points.
+	reuseIntervalCount = 12
 	// A pass's ID is its term, shifted by passTermShift, plus a counter. So the IDs of later leaders are higher.
 	passTermShift = 32
 )
@@ -44,6 +47,9 @@ type scrubber struct {
 	startedID, requestedID, finishedID, checkedID uint64
 	// outdatedID is that of the last pass that began before a rebuild. It may not have read the files that the rebuild continues.
 	outdatedID uint64
+	// reusableID is that of the last urgent pass over a large archive, which counts until reusableUntil, or while it runs.
+	reusableID    uint64
+	reusableUntil time.Duration
 }
 
 type readPass struct {
@@ -123,7 +129,7 @@ func (s *scrubber) recordDamage(check *archiveCheck, finish func(error)) {
 		a.rebuilder.recordCheck(isDamaged, check.base)
 		a.rebuilder.recordLostHistory(check)
 	}
-	damage.IsPermanent = a.State.Damage.IsPermanent && a.State.Damage.Description == damage.Description
+	damage.IsPermanent = isDamaged && a.State.Damage.IsPermanent && a.State.Damage.Description == damage.Description
 	damage.CorruptFiles = damage.CorruptFiles[:min(len(damage.CorruptFiles), maxRecordedFileCount)]
 	if known := a.State.Damage; known.Description == damage.Description && !known.IsCopyPending &&
 		slices.Equal(known.Points, damage.Points) && slices.Equal(known.CorruptFiles, damage.CorruptFiles) {
@@ -150,6 +156,9 @@ func (s *scrubber) startPass(id uint64, files []checkpoint.File) {
 	for _, file := range files {
 		s.pass.totalBytes += file.Size
 	}
+	if s.pass.isUrgent && s.pass.totalBytes > a.Limits.RereadBytes {
+		s.reusableID, s.reusableUntil = id, math.MaxInt64
+	}
 	s.nextPassAt = a.Now + checkpoint.HourlyLifetime*a.Limits.RestorePointInterval
 }
 
@@ -160,6 +169,9 @@ func (s *scrubber) readFiles() {
 	}
 	if len(pass.files) == 0 && pass.runningCount == 0 {
 		s.pass, s.finishedID, s.isCheckCurrent = nil, pass.id, s.isCheckCurrent && !pass.isUrgent
+		if pass.id == s.reusableID {
+			s.reusableUntil = a.Now + reuseIntervalCount*a.Limits.RestorePointInterval
+		}
 		return
 	}
 	maxRunningCount := 1
@@ -211,7 +223,8 @@ func (s *scrubber) describeWait(step string) string {
 	return step
 }
 
-// RequestCheck starts a check of the committed checkpoint or a later one. With readsFiles, a pass precedes it.
+// RequestCheck starts a check of the committed checkpoint or a later one. With readsFiles, a pass precedes it, which may be an earlier one
+// if the archive is large.
 // describeWait returns "" once State.Damage has the result.
 func (c *Controller) RequestCheck(readsFiles bool) (describeWait func() string) {
 	a := c.GetArchiver()
@@ -222,7 +235,9 @@ func (c *Controller) RequestCheck(readsFiles bool) (describeWait func() string) 
 	checkGoal, passGoal := s.startedCheckCount+1, uint64(0)
 	return func() string {
 		if readsFiles && passGoal <= s.outdatedID && a.marked.Number >= number {
-			passGoal = s.getNextID()
+			if passGoal = s.getNextID(); s.reusableID > s.outdatedID && a.Now < s.reusableUntil {
+				passGoal = s.reusableID // the later files were read back at their upload
+			}
 			s.requestedID = max(s.requestedID, passGoal)
 		}
 		switch {

@@ -44,6 +44,9 @@ const (
 	defaultRestorePointInterval = time.Hour
 )
 
+// maxRereadBytes take about 15 s to read (journal/bugs/removals-reread-the-archive.md).
+const maxRereadBytes = 16 << 30
+
 // Limits bound a sequencer's memory, messages and work per tick. The zero value of a field selects the constant
 // of that name. Every positive value is correct, so a simulation can reach each limit with little data.
 type Limits struct {
@@ -55,6 +58,8 @@ type Limits struct {
 	ConcurrentMoves                                      int
 	// LogCount limits the agent names of a history.
 	LogCount int
+	// RereadBytes is the size of the largest archive that every removal of a node reads again.
+	RereadBytes uint64
 	// JobTimeout is how long an upload runs without progress before another node gets it too.
 	CheckpointInterval, JobTimeout, RestorePointInterval time.Duration
 }
@@ -80,6 +85,7 @@ func (l *Limits) ApplyDefaults() {
 		RetainedCuts:          cmp.Or(l.RetainedCuts, maxRetainedCuts),
 		CheckpointInterval:    cmp.Or(l.CheckpointInterval, DefaultCheckpointInterval),
 		RestorePointInterval:  cmp.Or(l.RestorePointInterval, defaultRestorePointInterval),
+		RereadBytes:           cmp.Or(l.RereadBytes, maxRereadBytes),
 		JobTimeout:            cmp.Or(l.JobTimeout, DefaultCheckpointInterval),
 	}
 }

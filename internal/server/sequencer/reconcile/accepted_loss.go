@@ -22,6 +22,10 @@ func (p *RemovalPlanner) AcceptDataLoss(view *cluster.View, shardNumber string) 
 			return apierror.New(apierror.Unavailable, "%s has sent no heartbeat yet", name) // the client retries
 		}
 	}
+	for _, member := range shard.Members {
+		peer := p.Peers.GetPeer(member)
+		p.guard.acceptedLacks[member] = recordLack{peer.Boot, peer.Health.UnderReplicatedSegments}
+	}
 	p.recordAcceptedLoss(view, shard.ID)
 	return nil
 }

@@ -50,7 +50,7 @@ func NewController(
 	current *controller.Term, raft RaftGroup, revocations *RevocationList, recoverer *segments.Recoverer, archive ArchiveChecker,
 ) *Controller {
 	c := &Controller{Term: current, raft: raft, revocations: revocations, readProofs: newReadProofs(current)}
-	c.guard = &copyGuard{current, archive, map[abandonment]*guardedStep{}, map[cluster.NodeID]bool{}}
+	c.guard = &copyGuard{current, archive, map[abandonment]*guardedStep{}, map[cluster.NodeID]bool{}, map[cluster.NodeID]recordLack{}}
 	c.Proposer = &ViewProposer{Term: current, raft: raft, readProofs: c.readProofs}
 	c.Verifier = &RecordVerifier{Term: current, guard: c.guard}
 	c.Planner = &RemovalPlanner{Term: current, raft: raft, recoverer: recoverer, verifier: c.Verifier, guard: c.guard}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 )
 
@@ -35,6 +36,12 @@ type guardedStep struct {
 	lastWait          string
 }
 
+// recordLack is the number of segments of which one process of a log server lacks records.
+type recordLack struct {
+	boot         protocol.BootID
+	segmentCount uint64
+}
+
 // copyGuard delays each abandonment until the data is known to be elsewhere.
 type copyGuard struct {
 	*controller.Term
@@ -42,6 +49,8 @@ type copyGuard struct {
 	steps   map[abandonment]*guardedStep
 	// isLossAccepted has the nodes that an operator has given up in this term.
 	isLossAccepted map[cluster.NodeID]bool
+	// acceptedLacks has what each log server lacked when an operator accepted its shard's loss in this term.
+	acceptedLacks map[cluster.NodeID]recordLack
 }
 
 // describeHold returns "" unless the disk of a node with role is known to be needed as a last copy.
@@ -55,11 +64,23 @@ func (g *copyGuard) describeHold(role cluster.Role) string {
 		return "the end of the archive's outage"
 	}
 	for _, shard := range g.State.View.Shards {
-		if role == cluster.Indexer && !slices.ContainsFunc(shard.Members[:], g.Peers.IsComplete) {
-			return fmt.Sprintf("a log server of shard %d to hold all its records", shard.ID)
+		if role == cluster.Indexer && !slices.ContainsFunc(shard.Members[:], g.hasRemainingRecords) {
+			wait := fmt.Sprintf("a log server of shard %d to hold all its records", shard.ID)
+			if g.State.View.ArchiveURL == "" {
+				wait += fmt.Sprintf(" (if they are lost, `cutlog cluster accept-data-loss %d` gives up the indexers' copies)", shard.ID)
+			}
+			return wait
 		}
 	}
 	return ""
+}
+
+// hasRemainingRecords reports whether a log server is complete, or has lost nothing since a consent that no checkpoint will act on.
+func (g *copyGuard) hasRemainingRecords(server cluster.NodeID) bool {
+	peer := g.Peers.GetPeer(server)
+	accepted, isAccepted := g.acceptedLacks[server]
+	return g.Peers.IsComplete(server) || isAccepted && g.State.View.ArchiveURL == "" && g.Peers.IsResponsive(server) &&
+		peer.Boot == accepted.boot && !peer.Health.Backfilling && peer.Health.UnderReplicatedSegments <= accepted.segmentCount
 }
 
 // describeWait returns "" once a check that began after its first call has found the archive intact. role is that of the nodes that delete.
@@ -75,7 +96,12 @@ func (g *copyGuard) describeWait(planned abandonment, role cluster.Role) string 
 		g.steps[planned] = step
 	}
 	if step.lastWait = g.describeHold(role); step.lastWait != "" {
-		step.describeCheckWait, step.expiresAt = nil, g.Now+checkLifetime
+		if g.State.HoldsTrimming() { // a shard that is briefly incomplete must not restart a long read
+			step.describeCheckWait = nil
+		}
+		if step.describeCheckWait == nil || step.describeCheckWait() != "" {
+			step.expiresAt = g.Now + checkLifetime
+		}
 		return step.lastWait
 	}
 	if step.describeCheckWait == nil {

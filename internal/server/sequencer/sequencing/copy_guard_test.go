@@ -1,6 +1,7 @@
 package sequencing
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/server/sequencer/controller"
 	"github.com/civet-labs/cutlog/internal/server/sequencer/state"
 	"github.com/civet-labs/cutlog/internal/testutil/buckettest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 // replaceIndexer stops the first indexer until a spare has taken its duty.
@@ -74,16 +74,60 @@ func TestIndexerStaysWhileNoLogServerHoldsItsShard(t *testing.T) {
 	h.waitUntil("the indexer is removed", func() bool { return h.isRemoved(indexerID) })
 }
 
-func TestKnownIssueAcceptedLossWithoutAnArchiveBlocksIndexerRemovals(t *testing.T) {
-	h := newHarness(t, 1)
-	h.addIndexers(2, 2)
+func (h *harness) setLackedSegmentCount(count uint64) {
 	for _, server := range h.getFirstShard() {
-		h.heartbeats[server].Health.UnderReplicatedSegments = 1
+		h.heartbeats[server].Health.UnderReplicatedSegments = count
 	}
-	h.advanceTime(5 * time.Second)
-	require.NoError(t, h.submit((*Machine).AcceptDataLoss, protocol.ControlRequest{Name: "1"}))
-	knownissue.ExpectFailure(t, h.replaceIndexer(), "an operator's consent ends the wait for the shard", h.listProblems())
-	require.Contains(t, h.listProblems(), "waits for a log server of shard 1 to hold all its records")
+	h.advanceTime(3 * time.Second)
+}
+
+func TestAcceptedLossWithoutAnArchiveEndsTheWaitOfIndexers(t *testing.T) {
+	for _, hasLaterLoss := range []bool{false, true} {
+		h := newHarness(t, 1)
+		h.addIndexers(2, 2)
+		h.setLackedSegmentCount(1)
+		require.NoError(t, h.submit((*Machine).AcceptDataLoss, protocol.ControlRequest{Name: "1"}))
+		if hasLaterLoss {
+			h.setLackedSegmentCount(2)
+		}
+		require.Equal(t, !hasLaterLoss, h.replaceIndexer())
+		require.Equal(t, hasLaterLoss, strings.Contains(h.listProblems(), "`cutlog cluster accept-data-loss 1` gives up the indexers' copies"))
+	}
+}
+
+func TestRemovalsShareOneReadOfALargeArchive(t *testing.T) {
+	for _, test := range []struct {
+		rereadBytes uint64
+		isReread    bool
+	}{{0, true}, {1, false}} {
+		h := newArchiveHarness(t, 2, controller.Limits{RereadBytes: test.rereadBytes})
+		key := h.listLayerKeys(h.backUp(3))[0]
+		h.runPolls((*Machine).PollScrub)
+		h.bucket.GetObjects()[key][0]++
+		h.failRebuilds()
+		require.Equal(t, !test.isReread, h.replaceIndexer())
+	}
+}
+
+func TestBriefLackInAShardDoesNotRestartTheReadOfADrain(t *testing.T) {
+	h := newArchiveHarness(t, 2, controller.Limits{})
+	key := h.listLayerKeys(h.backUp(3))[0]
+	h.runPolls((*Machine).PollScrub)
+	h.failRequests(buckettest.Read, key)
+	require.False(t, h.replaceIndexer())
+	require.Contains(t, h.listProblems(), "the read of the archive's objects failed")
+	h.setLackedSegmentCount(1)
+	h.setLackedSegmentCount(0)
+
+	readCount := 0
+	h.bucket.SetFaults(func(operation buckettest.Operation, requested string) buckettest.Fault {
+		if operation == buckettest.Read && requested == key {
+			readCount++
+		}
+		return buckettest.NoFault
+	})
+	h.waitUntil("the indexer is removed", func() bool { return h.isRemoved(indexerID) })
+	require.Equal(t, 1, readCount)
 }
 
 func TestIndexersAreNotReplacedWhileAQuorumOfAShardIsCutOffWithThem(t *testing.T) {
