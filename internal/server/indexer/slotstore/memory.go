@@ -67,17 +67,21 @@ type memoryTable struct {
 	sorted    []uint32
 
 	mutex sync.Mutex
-	// listIndexes is keyed by the hash of the name or, after a collision, by the next free number.
-	listIndexes map[uint64]uint32
-	lists       []versionList
-	versions    []version
-	heap        byteHeap
-	isFrozen    bool
+	// buckets is a hash table of lists with linear probing. It is at most half full, and its length is a power of two.
+	// A lookup misses the processor's cache once here, and four times in a map.
+	buckets  []nameBucket
+	lists    []versionList
+	versions []version
+	heap     byteHeap
+	isFrozen bool
 	// lastChildren has each directory with a name below it, by directoryScope.hash. The value is like versionList.previousSibling.
 	lastChildren map[uint64]uint32
 	// writes has the rows of fileSpace, by the chunk of their position.
 	writes map[uint64][]indexedWrite
 }
+
+// nameBucket is empty, or has the hash of a name and 1 more than the index of its list.
+type nameBucket struct{ hash, listNumber uint32 }
 
 type indexedWrite struct {
 	position  uint64
@@ -110,21 +114,39 @@ func countThrough(versions []version, position uint64) int {
 // newMemoryTable returns a table of slots for positions from first on, which adds its size to totalBytes.
 func newMemoryTable(slots cluster.SlotSet, first uint64, totalBytes *atomic.Int64) *memoryTable {
 	return &memoryTable{
-		slots: slots, first: first, totalBytes: totalBytes, listIndexes: map[uint64]uint32{},
+		slots: slots, first: first, totalBytes: totalBytes, buckets: make([]nameBucket, 1),
 		lastChildren: map[uint64]uint32{}, writes: map[uint64][]indexedWrite{},
 	}
 }
 
-// findList returns the list of name, or nil and the key for a new one.
-func (m *memoryTable) findList(name []byte) (_ *versionList, key uint64) {
-	for key = maphash.Bytes(nameSeed, name); ; key++ {
-		index, isFound := m.listIndexes[key]
-		if !isFound {
-			return nil, key
+// findBucket returns the bucket of name, or else an empty one for it, and the hash of name.
+func (m *memoryTable) findBucket(name []byte) (_ *nameBucket, hash uint32) {
+	hash = uint32(maphash.Bytes(nameSeed, name))
+	for index, mask := hash, uint32(len(m.buckets)-1); ; index++ {
+		bucket := &m.buckets[index&mask]
+		if bucket.listNumber == 0 || bucket.hash == hash && bytes.Equal(m.heap.getBytes(m.lists[bucket.listNumber-1].name), name) {
+			return bucket, hash
 		}
-		if list := &m.lists[index]; bytes.Equal(m.heap.getBytes(list.name), name) {
-			return list, key
+	}
+}
+
+// reserveBucket makes room for another name.
+func (m *memoryTable) reserveBucket() {
+	if 2*(len(m.lists)+1) <= len(m.buckets) {
+		return
+	}
+	previous := m.buckets
+	m.buckets = make([]nameBucket, 2*len(previous))
+	mask := uint32(len(m.buckets) - 1)
+	for _, bucket := range previous {
+		if bucket.listNumber == 0 {
+			continue
 		}
+		index := bucket.hash & mask
+		for m.buckets[index].listNumber != 0 {
+			index = (index + 1) & mask
+		}
+		m.buckets[index] = bucket
 	}
 }
 
@@ -149,22 +171,23 @@ func (m *memoryTable) insert(name []byte, position uint64, value []byte) (isNew,
 		return false, true
 	}
 	byteCount := len(value) + versionOverheadBytes
-	list, key := m.findList(name)
-	if list == nil {
-		m.listIndexes[key] = uint32(len(m.lists))
+	m.reserveBucket()
+	bucket, hash := m.findBucket(name)
+	if bucket.listNumber == 0 {
 		m.lists = append(m.lists, versionList{name: m.heap.addBytes(name)})
-		list = &m.lists[len(m.lists)-1]
+		*bucket = nameBucket{hash, uint32(len(m.lists))}
 		if byteCount += len(name) + nameOverheadBytes; isTreeName(name) {
 			m.linkToDirectory(name)
 		}
 	}
+	list := &m.lists[bucket.listNumber-1]
 	versions := m.getVersions(list)
 	count := countThrough(versions, position)
 	switch isNew = count == 0 || versions[count-1].position != position; {
 	case isNew:
 		m.insertVersion(list, count, version{position, m.heap.addBytes(value)})
 		if chunk := position >> memoryChunkBits; name[0] == fileSpace {
-			m.writes[chunk] = append(m.writes[chunk], indexedWrite{position, m.listIndexes[key]})
+			m.writes[chunk] = append(m.writes[chunk], indexedWrite{position, bucket.listNumber - 1})
 		}
 	case name[0] == contentSpace && isDeltaValue(value):
 		return false, false
@@ -221,8 +244,8 @@ func (m *memoryTable) findVersion(list *versionList, position uint64) record {
 func (m *memoryTable) findRecord(_ *query, name []byte, position uint64) record {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if list, _ := m.findList(name); list != nil {
-		return m.findVersion(list, position)
+	if bucket, _ := m.findBucket(name); bucket.listNumber != 0 {
+		return m.findVersion(&m.lists[bucket.listNumber-1], position)
 	}
 	return record{}
 }
