@@ -16,9 +16,11 @@ const (
 	// The heap may grow by the allocations of collectionInterval, up to maxHeadroomBytes, between collections.
 	collectionInterval = time.Second
 	maxHeadroomBytes   = 256 << 20
-	// An indexer gets this multiple of both. Marking its thousands of connections delays every read (journal/campaign-tuning.md).
-	indexerHeadroomFactor = 4
-	defaultGCPercent      = 100
+	// An indexer gets this multiple of maxHeadroomBytes, and the allocations of about indexerCollectionInterval.
+	// Marking its thousands of connections delays every read (journal/indexer-cpu.md).
+	indexerHeadroomFactor     = 4
+	indexerCollectionInterval = 16 * time.Second
+	defaultGCPercent          = 100
 	// The runtime scales this least heap goal by the percentage too.
 	minHeapBytes = 4 << 20
 	// gatewayMemoryBytes is needed because the budgets of a gateway (gateway/memory.go) count no garbage.
@@ -35,12 +37,16 @@ func tuneCollector(ctx context.Context, role cluster.Role) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	ticker := time.NewTicker(heapSampleInterval)
 	defer ticker.Stop()
-	var previousAllocated, sampledBytes uint64
+	var previousAllocated, sampledBytes, recentBytes uint64
 	for percent, collected := defaultGCPercent, watchNextCollection(); ; {
 		select {
 		case <-ticker.C:
 			metrics.Read(samples)
 			sampledBytes, previousAllocated = samples[0].Value.Uint64()-previousAllocated, samples[0].Value.Uint64()
+			if role == cluster.Indexer {
+				recentBytes = addRecentBytes(recentBytes, sampledBytes)
+				sampledBytes = recentBytes / indexerHeadroomFactor / uint64(collectionInterval/heapSampleInterval)
+			}
 		case <-collected:
 			// The percentage now applies to the new live heap, which may be many times larger.
 			collected = watchNextCollection()
@@ -57,6 +63,14 @@ func tuneCollector(ctx context.Context, role cluster.Role) {
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// addRecentBytes returns a decaying sum of the samples. A headroom that followed each sample would fall after each
+// checkpoint, which starts a collection, and releases memory that the next one needs again.
+func addRecentBytes(recentBytes, sampledBytes uint64) uint64 {
+	const sampleCount = uint64(indexerCollectionInterval / heapSampleInterval)
+	// The limit lets the headroom fall as soon as the load has ended.
+	return min(recentBytes-recentBytes/sampleCount+sampledBytes, indexerHeadroomFactor*maxHeadroomBytes)
 }
 
 // watchNextCollection returns a channel that closes after the next collection.
