@@ -28,7 +28,12 @@ const editsPerSlotAndCheckpoint = 780
 // delayedBucket gives each read 30 ms to its first byte, and 80 MB/s.
 type delayedBucket struct {
 	bucket.Bucket
-	readCount, readBytes atomic.Int64
+	readCount, readBytes, createdBytes atomic.Int64
+}
+
+func (d *delayedBucket) Create(ctx context.Context, key string, data []byte) error {
+	d.createdBytes.Add(int64(len(data)))
+	return d.Bucket.Create(ctx, key, data)
 }
 
 func (d *delayedBucket) ReadAt(ctx context.Context, key string, buffer []byte, offset int64) error {
@@ -72,6 +77,7 @@ func BenchmarkArchive(b *testing.B) {
 		return parts, nil
 	})
 	store := startBenchmarkStore(b, w.slots, leader.tracker)
+	store.limits.maxRewriteWait = time.Hour // so that each rewrite is counted
 	c := &campaign{workload: w, store: store, random: rand.New(rand.NewPCG(3, 3)), sequences: map[string]uint64{}}
 	var processTime, maxDuration time.Duration
 	writeCheckpoint := func() {
@@ -83,6 +89,8 @@ func BenchmarkArchive(b *testing.B) {
 	c.ingestThrough(w.fileCount)
 	writeCheckpoint()
 	importBytes := leader.sumEntryBytes(b)
+	objects.createdBytes.Store(0)
+	objects.readBytes.Store(0)
 	for processTime, maxDuration = 0, 0; c.head < w.fileCount+editCount; writeCheckpoint() {
 		c.ingestThrough(min(c.head+slotCount*editsPerSlotAndCheckpoint, w.fileCount+editCount))
 	}
@@ -90,6 +98,7 @@ func BenchmarkArchive(b *testing.B) {
 		b.ReportMetric(float64(processTime)/float64(editCount), "ns/op")
 		b.ReportMetric((leader.sumEntryBytes(b)-importBytes)/float64(editCount), "archive-B")
 		b.ReportMetric(float64(objects.readBytes.Load())/float64(editCount), "downloaded-B")
+		b.ReportMetric(float64(objects.createdBytes.Load())/float64(editCount), "uploaded-B")
 		b.ReportMetric(float64(len(leader.listEntries(b))), "entries")
 		b.ReportMetric(maxDuration.Seconds(), "longest-s")
 	})
@@ -125,6 +134,7 @@ func BenchmarkArchive(b *testing.B) {
 	})
 	measureEmptyStore("Download", func(empty *Store) { require.NoError(b, empty.downloadSnapshots(b.Context())) })
 	c.burstStart = uint64(c.head)
+	store.limits.maxRewriteWait = time.Second
 	var job sync.WaitGroup
 	defer job.Wait()
 	b.Run("Burst", func(b *testing.B) {

@@ -12,6 +12,7 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/civet-labs/cutlog/internal/model/checkpoint"
+	"github.com/civet-labs/cutlog/internal/platform/bufferpool"
 	"github.com/civet-labs/cutlog/internal/server/archive"
 )
 
@@ -28,6 +29,9 @@ const (
 	readerIndex            = math.MaxUint64
 	cacheItemOverheadBytes = 1 << 10
 )
+
+// singlePassKey marks the context of a scan that reads each chunk once.
+type singlePassKey struct{}
 
 type chunkKey struct {
 	file  checkpoint.File
@@ -121,6 +125,12 @@ func (r *archivedReadable) requestChunks(ctx context.Context, first, end uint64)
 	defer r.cache.mutex.Unlock()
 	chunkCount, aheadCount := (r.file.Size-1)/chunkBytes+1, min(r.file.Size/readAheadDivisor, maxRunBytes)/chunkBytes+1
 	isSequential := first > 0 && r.cache.items.Contains(chunkKey{r.file, first - 1})
+	if isSequential && ctx.Value(singlePassKey{}) != nil {
+		// The chunks behind the scan would fill the cache, and evict those of other readers.
+		for index := first - 1; index > 0 && r.cache.items.Remove(chunkKey{r.file, index - 1}); {
+			index--
+		}
+	}
 	if isSequential && !r.cache.items.Contains(chunkKey{r.file, end + aheadCount/2}) {
 		return r.fetchMissingChunks(ctx, first, min(end+aheadCount, chunkCount))[:end-first]
 	}
@@ -152,7 +162,9 @@ func (r *archivedReadable) fetchRun(ctx context.Context, first uint64, chunks []
 	defer close(chunks[0].done)
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	data := make([]byte, min(uint64(len(chunks))*chunkBytes, r.file.Size-first*chunkBytes))
+	size := int(min(uint64(len(chunks))*chunkBytes, r.file.Size-first*chunkBytes))
+	data := bufferpool.Acquire(size)[:size]
+	defer bufferpool.Release(data)
 	err := r.store.ReadAt(ctx, r.file, data, first*chunkBytes)
 	for index, chunk := range chunks {
 		// With a copy, one cached chunk does not retain its whole run.

@@ -23,7 +23,8 @@ const (
 
 // selectBufferPool returns the pool for a new cursor of table, or nil if the cursor should fill the block cache.
 func (q *query) selectBufferPool(table *table) *block.BufferPool {
-	if !table.Kind.isContent() && table.isArchived() {
+	// A lookup of a row fills the cache, which has room for the rows of a million files.
+	if !table.Kind.isContent() && (table.isArchived() || len(q.scanCursors) == 0) {
 		return nil
 	}
 	if (!table.Kind.isContent() || len(q.scanCursors) == 0) && table.cursorCount.Add(1)%cacheAdmissionInterval == 1 {

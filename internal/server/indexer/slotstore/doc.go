@@ -91,8 +91,8 @@
 //   - A content layer has every put in its range that is not empty, including losers and files above 16 MiB. An applied
 //     delta always names its base version.
 //   - Snapshots lie at checkpoints, at least 8 MiB of layers apart unless many rows are removals. A content snapshot
-//     omits files above 16 MiB.
-//   - Layers are merged up to 128 MiB, never across a snapshot.
+//     omits files above 16 MiB, and waits until the tables have three times the bytes of the live files' last puts.
+//   - Layers are merged up to 128 MiB, never across a snapshot, and only if their mean size is at most 16 MiB.
 //   - A file may hold slots that its catalog entry no longer names. Readers skip them.
 //
 // An index of rows is a table of kind 10, which only the archive has. It lets the history of a path or an agent skip
