@@ -9,7 +9,7 @@ import (
 
 func init() { register[RelayBatch](6) }
 
-// MaxRelayedRecordBytes bounds the payload of a relayed record. Two copies of a larger one cost its relay more than the packets that they save.
+// MaxRelayedRecordBytes bounds the payload of a relayed record. Forwarding a larger one costs more than the packets that it saves.
 const MaxRelayedRecordBytes = 12 << 10
 
 // RelayBatch is what one log server has collected for another in one flush interval.

@@ -12,6 +12,8 @@ import (
 type batchHint struct {
 	interval time.Duration
 	expiry   time.Time
+	// relayedAt is the time of the last append that the server was to relay.
+	relayedAt time.Time
 }
 
 // batchSender holds appends until just before their log server's next flush, for which they would wait there anyway. So those
@@ -24,7 +26,7 @@ type batchSender struct {
 func (s *batchSender) observeMessage(from protocol.Address, message protocol.Message) {
 	if acknowledgement, isAcknowledgement := message.(*protocol.Acknowledge); isAcknowledgement {
 		interval := time.Duration(acknowledgement.BatchMilliseconds) * time.Millisecond
-		s.hints[from] = batchHint{min(interval, round.MaxBatchInterval), time.Now().Add(round.Lease)}
+		s.hints[from] = batchHint{min(interval, round.MaxBatchInterval), time.Now().Add(round.Lease), s.hints[from].relayedAt}
 	}
 }
 
@@ -32,13 +34,22 @@ func (s *batchSender) observeMessage(from protocol.Address, message protocol.Mes
 func (s *batchSender) Send(to protocol.Address, message protocol.Message) bool {
 	var delay time.Duration
 	if request, isAppend := message.(*protocol.Append); isAppend {
-		lead := round.AppendLead
-		if request.IsRelayed {
-			lead *= 2 // it has two hops
-		}
-		if hint, now := s.hints[to], time.Now(); hint.interval > round.AppendLead && now.Before(hint.expiry) {
-			delay = round.ComputeBatchDelay(time.Duration(now.UnixNano())+lead, hint.interval)
-		}
+		delay = s.computeDelay(time.Now(), to, request.IsRelayed)
 	}
 	return s.endpoint.SendWithin(to, message, delay)
+}
+
+// computeDelay holds a relayed append only if it is likely to share its packet. It has two hops, and so two chances to miss the flush.
+func (s *batchSender) computeDelay(now time.Time, to protocol.Address, isRelayed bool) time.Duration {
+	hint, lead := s.hints[to], round.AppendLead
+	isHeld := hint.interval > round.AppendLead && now.Before(hint.expiry)
+	if isRelayed {
+		isHeld, lead = isHeld && now.Sub(hint.relayedAt) < 2*hint.interval, 2*round.AppendLead
+		hint.relayedAt = now
+		s.hints[to] = hint
+	}
+	if !isHeld {
+		return 0
+	}
+	return round.ComputeBatchDelay(time.Duration(now.UnixNano())+lead, hint.interval)
 }
