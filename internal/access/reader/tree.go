@@ -72,6 +72,10 @@ func (r *Reader) readFile(ctx context.Context, at protocol.PositionSelector, que
 }
 
 func (r *Reader) readPresentFile(ctx context.Context, at protocol.PositionSelector, path string) (File, error) {
+	if at.Mode != protocol.AtPosition { // waiting would only make a fixed position older
+		processBacklog.startRead(ctx)
+		defer processBacklog.finishRead()
+	}
 	position, file, err := r.readFile(ctx, at, protocol.FileQuery{Path: path})
 	if err = cmp.Or(err, RequirePresent(file.Entry, position)); err != nil {
 		return File{}, err
