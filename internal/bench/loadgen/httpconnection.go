@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/bench/checker"
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/change"
+	"github.com/civet-labs/cutlog/internal/platform/stack"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
@@ -124,15 +126,52 @@ func (c *httpConnection) followHistory(ctx context.Context, from uint64, visit e
 	path := fmt.Sprintf("/v1/history?follow=true&from=%d", from)
 	return c.sendRequest(ctx, httpCall{method: http.MethodGet, path: path, readResponse: func(response *http.Response) error {
 		for lines := bufio.NewReaderSize(response.Body, 64<<10); ; {
-			line, err := lines.ReadBytes('\n')
+			batch, err := readBufferedLines(lines)
 			if err != nil {
 				return err
 			}
-			if event, err := parseHistoryLine(line); err != nil || !visit(event) {
-				return err
+			events, parseErrors := parseHistoryLines(batch)
+			for index, event := range events {
+				if err := parseErrors[index]; err != nil || !visit(event) {
+					return err
+				}
 			}
 		}
 	}})
+}
+
+// readBufferedLines waits for one line, and adds the complete lines that have arrived with it.
+func readBufferedLines(source *bufio.Reader) (lines [][]byte, _ error) {
+	for hasLine := true; hasLine; {
+		line, err := source.ReadBytes('\n')
+		if err != nil {
+			return nil, err
+		}
+		buffered, _ := source.Peek(source.Buffered()) // it needs no read
+		lines, hasLine = append(lines, line), bytes.IndexByte(buffered, '\n') >= 0
+	}
+	return lines, nil
+}
+
+// parseHistoryLines uses several goroutines, because one parses only a third of a burst's changes (journal/agent-machine-cpu.md).
+func parseHistoryLines(lines [][]byte) ([]client.HistoryEvent, []error) {
+	const linesPerGoroutine = 12
+	events, parseErrors := make([]client.HistoryEvent, len(lines)), make([]error, len(lines))
+	parseFrom := func(first int) {
+		for index := first; index < min(first+linesPerGoroutine, len(lines)); index++ {
+			events[index], parseErrors[index] = parseHistoryLine(lines[index])
+		}
+	}
+	var parsers sync.WaitGroup
+	for first := linesPerGoroutine; first < len(lines); first += linesPerGoroutine {
+		parsers.Go(func() {
+			stack.Grow()
+			parseFrom(first)
+		})
+	}
+	parseFrom(0)
+	parsers.Wait()
+	return events, parseErrors
 }
 
 func parseHistoryLine(line []byte) (client.HistoryEvent, error) {
