@@ -211,10 +211,20 @@ type frontier struct {
 	isBackward bool
 }
 
+// newFrontier has the diagonals through maxCost.
 func newFrontier(maxCost int, isBackward bool) frontier {
 	created := frontier{slices.Repeat([]int{-1}, 2*maxCost+1), isBackward}
 	created.reach[maxCost] = 0
 	return created
+}
+
+// widen adds diagonals if f lacks those of cost. Most searches end at a small fraction of their bound.
+func (f *frontier) widen(cost int) {
+	if len(f.reach)/2 < cost {
+		wider := newFrontier(4*cost, f.isBackward)
+		copy(wider.reach[4*cost-len(f.reach)/2:], f.reach)
+		*f = wider
+	}
 }
 
 func (f frontier) getReach(diagonal int) int {
@@ -253,9 +263,12 @@ func (b *bisection) findSplit(oldIDs, newIDs []int) (oldCount, newCount int) {
 	if b.exhaustedCount >= maxExhaustedCount {
 		maxCost = min(maxCost, reducedSearchCost)
 	}
-	forward, backward := newFrontier(maxCost, false), newFrontier(maxCost, true)
+	initialCost := min(maxCost, reducedSearchCost)
+	forward, backward := newFrontier(initialCost, false), newFrontier(initialCost, true)
 	lengthDifference := len(oldIDs) - len(newIDs)
 	for cost := 1; cost <= maxCost; cost++ {
+		forward.widen(cost)
+		backward.widen(cost)
 		for diagonal := -cost; diagonal <= cost; diagonal += 2 {
 			reach := forward.advanceDiagonal(diagonal, oldIDs, newIDs)
 			if reach < 0 {
