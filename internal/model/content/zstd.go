@@ -11,9 +11,10 @@ import (
 const decoderSlackBytes, maxZstdBlockBytes = 16, 128 << 10
 
 // Frames are single-segment, so that each declares its size. They carry no
-// checksum, because readers verify SHA-256.
+// checksum, because readers verify SHA-256. The default level saves 6% of the bytes
+// of every read, for 10 to 40% more time than the fastest (journal/agent-machine-cpu.md).
 var encoderPool = sync.Pool{New: func() any {
-	return mustConstruct(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+	return mustConstruct(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1),
 		zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20)))
 }}
 
