@@ -44,7 +44,8 @@ type retainedBase struct {
 
 var retainedBases = newRetentionList(maxRetainedBytes)
 
-// RaiseRetentionLimit lets this process retain as much as processCount processes. It is for a load generator that simulates them.
+// RaiseRetentionLimit lets this process retain as much as processCount processes.
+// It is for a proxy, or a load generator, that stands for them.
 func RaiseRetentionLimit(processCount int) {
 	retainedBases.byteLimit.Store(max(retainedBases.byteLimit.Load(), int64(processCount)*maxRetainedBytes))
 }

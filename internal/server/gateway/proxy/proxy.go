@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/content"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/server/node"
 )
@@ -19,6 +20,9 @@ const (
 	reconnectTimeout, reconnectInterval = 2 * time.Second, time.Second
 	// drainTimeout is how long requests may still run when the proxy stops.
 	drainTimeout = 500 * time.Millisecond
+	// retentionFactor holds the delta bases of a host's agents while the cluster is slow. Without
+	// them each read after a conflict, and many saves, are whole files (journal/agent-machine-cpu.md).
+	retentionFactor = 3
 )
 
 // Options configure Run.
@@ -57,6 +61,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	p := &proxy{options: options}
 	p.current.Store(first)
+	content.RaiseRetentionLimit(retentionFactor)
 	go node.TuneProxyRuntime(ctx)
 	server, serveError := node.NewProxyServer(p.serveRequest, options.Logger), make(chan error, 1)
 	go func() { serveError <- server.Serve(node.ProxyListener{Listener: listener}) }()
