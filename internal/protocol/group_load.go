@@ -16,7 +16,7 @@ type MemberLoad struct {
 	Node cluster.NodeID
 	// UtilizationPercent is the part of the processor time that the node could have used which it did use.
 	UtilizationPercent uint8
-	// QueueDelay is the mean time for which a point read waits for a processor and a permit.
+	// QueueDelay is the time for which a point read would wait, in order of arrival, for a processor and a permit.
 	QueueDelay time.Duration
 	// ShedPercent is the probability with which a client tries the other members first.
 	ShedPercent uint8

@@ -26,6 +26,7 @@ func getFilesProfile(request *ReadFiles) Profile {
 	}
 	profile.LoadsContent = true
 	isCached := func(file FileQuery) bool { return file.CachedVersion != 0 }
+	profile.MayYieldToNewer = profile.Class == PointClass
 	profile.IsRepeat = profile.Class == PointClass && (request.IsRepeat || slices.ContainsFunc(request.Files, isCached))
 	return profile
 }

@@ -87,9 +87,11 @@ func (p *listPosition) leaveList() {
 // queued tasks, it is in its class's readyFlows or passingFlows, or its client's blockedFlows.
 type flow struct {
 	listPosition
-	key          flowKey
-	queues       [resumedPriority + 1]list.List
-	queuedCount  int
+	key         flowKey
+	queues      [resumedPriority + 1]list.List
+	queuedCount int
+	// pooledCount of the queued tasks are in the class's taskPool.
+	pooledCount  int
 	requestBytes int
 	// wasBlocked means that its tasks have waited for their own client, so their waits say nothing about the node.
 	wasBlocked bool

@@ -80,6 +80,7 @@ type Dialer struct {
 	endpoint  atomic.Pointer[Endpoint]
 	budget    retry.Budget
 	latencies sync.Map // latencyKey to *retry.Latency
+	overlaps  overlapDetector
 
 	// The remaining fields are for clients that Connect made.
 	gateways []*url.URL

@@ -16,6 +16,9 @@ const (
 	// grows to saturatedHedgeDelay, from busyUtilizationPercent to saturatedUtilizationPercent (journal/group-balancing.md).
 	busyUtilizationPercent, saturatedUtilizationPercent = 60, 90
 	saturatedHedgeDelay                                 = 100 * time.Millisecond
+	// A member with a QueueDelay of overloadedQueueDelay serves its newest reads first, so a hedge would only displace another read.
+	// overloadedHedgeDelay exceeds the time for which a read yields.
+	overloadedQueueDelay, overloadedHedgeDelay = 250 * time.Millisecond, 15 * time.Second
 )
 
 // SetGroupLoad sets CallResponse.GroupLoad of the following responses. The caller must not modify members afterwards.
@@ -66,12 +69,20 @@ func (s *linkState) findMemberLoad(node cluster.NodeID) protocol.MemberLoad {
 	return protocol.MemberLoad{}
 }
 
+// getNewestLoad returns the load of the node of the newest attempt, which is running.
+func (c *hedgedCall) getNewestLoad() protocol.MemberLoad {
+	return c.candidates[slices.IndexFunc(c.candidates, func(other candidate) bool { return other.running == c.newest })].load
+}
+
 // isNewestNodeBacklogged reports whether the group says that next responds sooner, even after hedgeDelay.
 // The caller's own latencies then delay no hedge: they may be from a time when all members were late.
 func (c *hedgedCall) isNewestNodeBacklogged(next *candidate, hedgeDelay time.Duration) bool {
-	return next.load.Node != 0 && slices.ContainsFunc(c.candidates, func(other candidate) bool {
-		return other.running == c.newest && other.load.QueueDelay > hedgeFactor*hedgeDelay
-	})
+	return next.load.Node != 0 && c.getNewestLoad().QueueDelay > hedgeFactor*hedgeDelay
+}
+
+// isGroupOverloaded is false if the group no longer hears from the newest attempt's node.
+func (c *hedgedCall) isGroupOverloaded(next *candidate) bool {
+	return c.request.MayYield && min(next.load.QueueDelay, c.getNewestLoad().QueueDelay) >= overloadedQueueDelay
 }
 
 // computeMinHedgeDelay returns the least age of an attempt that is hedged to member.

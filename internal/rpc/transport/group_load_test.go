@@ -79,3 +79,24 @@ func TestHedgeDelayFollowsTheAnnouncedLoads(t *testing.T) {
 		require.Equal(t, test.expectedDelay, delay, "%+v", test)
 	}
 }
+
+func TestReadThatYieldsIsNotHedgedInAnOverloadedGroup(t *testing.T) {
+	now := time.Now()
+	call := newGroupCall(t, now, 0, 0)
+	call.request.MayYield = true
+	call.newest = &attempt{link: call.findLink(1), startedAt: now.Add(-10 * time.Second), wasConnected: true}
+	call.candidates[0].running = call.newest
+	isHedgeDue := func(members ...protocol.MemberLoad) bool {
+		now = now.Add(1)
+		receiveGroupLoad(call, 2, now, members...)
+		call.applyGroupLoad(now)
+		delay, _ := call.planHedge(now, &call.candidates[1])
+		return delay <= 0
+	}
+	first, second := protocol.MemberLoad{Node: 1, QueueDelay: time.Second}, protocol.MemberLoad{Node: 2, QueueDelay: time.Second}
+	require.False(t, isHedgeDue(first, second))
+	require.True(t, isHedgeDue(second), "the group does not hear from the first member")
+	require.True(t, isHedgeDue(first, protocol.MemberLoad{Node: 2}), "the second member has recovered")
+	now = now.Add(overloadedHedgeDelay)
+	require.True(t, isHedgeDue(first, second))
+}

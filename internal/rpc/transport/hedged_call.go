@@ -93,7 +93,13 @@ func (c *hedgedCall) run(ctx context.Context) (*attempt, error) {
 	timer := time.NewTimer(maxCheckInterval)
 	defer timer.Stop()
 	startTime := time.Now()
+	// A node's calls are for many callers, of which each may have no other work.
+	detectsOverlap := c.profile.MayYieldToNewer && c.dialer.self == 0
+	c.request.MayYield = detectsOverlap && c.dialer.overlaps.recordStart(startTime)
 	for now := startTime; ; now = time.Now() {
+		if detectsOverlap {
+			c.dialer.overlaps.recordRunning(startTime)
+		}
 		if winner := c.collectResults(now); winner != nil {
 			return winner, nil
 		}
@@ -250,6 +256,9 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 	}
 	if c.newest.isReceiving(now) { // a second copy would halve the rate of a slow link
 		return minCheckInterval, false
+	}
+	if c.isGroupOverloaded(next) {
+		return overloadedHedgeDelay - age, true
 	}
 	alternative := c.findLink(next.node).getState()
 	if delay = max(delay, computeMinHedgeDelay(next.load)); !c.isNewestNodeBacklogged(next, delay) {

@@ -14,6 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/admission"
 	"github.com/civet-labs/cutlog/internal/rpc/auth"
 	"github.com/civet-labs/cutlog/internal/rpc/transport"
 	"github.com/civet-labs/cutlog/internal/testutil/calltest"
@@ -92,4 +93,45 @@ func TestResponsesMoveCallsFromAMemberThatSheds(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAConcurrentClientsReadsYieldToNewerOnes(t *testing.T) {
+	call := protocol.Call[protocol.ControlRequest, protocol.Tag]{
+		ID: 253, Name: "Yielding", GetProfile: func(*protocol.ControlRequest) protocol.Profile {
+			return protocol.Profile{Class: protocol.PointClass, MayYieldToNewer: true}
+		},
+	}
+	node, ctx := calltest.StartNode(t), newContext(t)
+	limits := admission.GetDefaultLimits()
+	limits[protocol.PointClass].PermitCount = 1
+	node.Calls.Admission = admission.NewController(limits)
+	started, proceed := make(chan string), make(chan struct{})
+	transport.HandleCall(node.Calls, call, auth.Reader, func(_ context.Context, query *protocol.ControlRequest) (*protocol.Tag, error) {
+		started <- query.Name
+		<-proceed
+		return new(protocol.Tag), nil
+	})
+	dialer := calltest.NewDialer(t, cluster.Indexer, node)
+	// runOverlappingReads returns the order of three reads, of which the second waits for long before the third starts.
+	runOverlappingReads := func() (order string) {
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for index, name := range []string{"a", "b", "c"} {
+			callers.Go(func() {
+				_, _, err := transport.Call(ctx, dialer, anyIndexer, call, &protocol.ControlRequest{Name: name})
+				assert.NoError(t, err)
+			})
+			waitUntil(t, func() bool { return getLoad(node).RunningCount+getLoad(node).QueuedCount == index+1 })
+			if index == 1 {
+				time.Sleep(600 * time.Millisecond)
+			}
+		}
+		for range 3 {
+			order += <-started
+			proceed <- struct{}{}
+		}
+		return order
+	}
+	require.Equal(t, "abc", runOverlappingReads())
+	require.Equal(t, "acb", runOverlappingReads(), "the earlier reads have overlapped")
 }

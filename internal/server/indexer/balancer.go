@@ -43,23 +43,24 @@ func (b *balancer) isExchanging() bool {
 }
 
 func (b *balancer) run(ctx context.Context) error {
-	previousTimes, previousWaits, isMeasuring := load.ReadProcessorTimes(), load.PointCalls.GetHistogram(), false
+	previousTimes, previousReadCount, isMeasuring := load.ReadProcessorTimes(), load.PointCalls.GetHistogram().GetCount(), false
 	for ctx.Err() == nil {
 		var sample balancing.Sample
 		startTime := time.Now()
+		var queuedCount float64
 		if isMeasuring {
-			sample.TimerDelay = measureTimerDelay(ctx)
+			sample.TimerDelay, queuedCount = b.probeQueues(ctx)
 		} else {
 			retry.Sleep(ctx, time.Until(node.FindNextTick(balancing.UpdateInterval/2, balancing.UpdateInterval)))
 		}
-		totalWaits := load.PointCalls.GetHistogram()
-		waits := totalWaits.Subtract(previousWaits)
-		previousWaits, sample.ReadRate = totalWaits, float64(waits.GetCount())/time.Since(startTime).Seconds()
+		readCount := load.PointCalls.GetHistogram().GetCount()
+		previousReadCount, sample.ReadRate = readCount, float64(readCount-previousReadCount)/time.Since(startTime).Seconds()
 		if isMeasuring = sample.ReadRate >= balancing.MinReadRate || b.isExchanging(); !isMeasuring {
 			b.environment.Calls.SetGroupLoad(nil)
 			continue
 		}
-		sample.PermitDelay = time.Duration(waits.TotalSeconds / float64(max(waits.GetCount(), 1)) * float64(time.Second))
+		// The waits of the reads that have started would be seconds out of date, and miss those that yield to newer ones.
+		sample.PermitDelay = time.Duration(queuedCount / max(sample.ReadRate, balancing.MinReadRate) * float64(time.Second))
 		times := load.ReadProcessorTimes()
 		sample.UsedCores, sample.AvailableCores = times.ComputeUsage(previousTimes)
 		previousTimes = times
@@ -68,15 +69,16 @@ func (b *balancer) run(ctx context.Context) error {
 	return nil
 }
 
-// measureTimerDelay waits for about balancing.UpdateInterval, and returns the mean time by which its timers were late.
-func measureTimerDelay(ctx context.Context) time.Duration {
+// probeQueues waits for about balancing.UpdateInterval. It returns the means of its timers' lateness and of the queued point reads.
+func (b *balancer) probeQueues(ctx context.Context) (timerDelay time.Duration, queuedCount float64) {
 	const interval = balancing.UpdateInterval / probeCount
 	startTime := time.Now()
 	for range probeCount {
 		retry.Sleep(ctx, interval)
 		runtime.Gosched() // a timer's goroutine passes the others
+		queuedCount += float64(b.environment.Calls.Admission.CountReadyTasks(protocol.PointClass)) / probeCount
 	}
-	return max(time.Since(startTime)/probeCount-interval, 0)
+	return max(time.Since(startTime)/probeCount-interval, 0), queuedCount
 }
 
 func (b *balancer) publishLoad(sample balancing.Sample) {

@@ -28,6 +28,8 @@ const (
 	proportionalGain, integralGainPerSecond = 0.5, 0.6
 	// A subscription that has left returns only after 10 s.
 	subscriptionGainPerSecond = 0.4
+	// A long queue integrates the share too, so the loop needs a term that grows with the queue itself.
+	gainPerDelaySecond = 0.3
 	// maxError limits the effect of one pause of the process.
 	maxError = 0.5
 	// smoothingFactor is the weight of a new Sample. Rare stalls dominate TimerDelay, so it needs a longer mean.
@@ -89,7 +91,7 @@ func (c *Controller) Update(
 	if hasGroupReads { // otherwise other work fills the machine
 		pressure = computePressure(own)
 	}
-	own.Node, own.ShedPercent = self, convertToPercent(c.updateShedShare(pressure, group))
+	own.Node, own.ShedPercent = self, convertToPercent(c.updateShedShare(pressure, own.QueueDelay, group))
 	isBusy := own.ShedPercent > 0 || pressure > busyPressure && hasReads
 	if isBusy {
 		c.exchangeEndsAt = now + exchangeTimeout
@@ -118,14 +120,15 @@ func (c *Controller) addSample(sample Sample) protocol.MemberLoad {
 	}
 }
 
-func (c *Controller) updateShedShare(pressure float64, peers []protocol.MemberLoad) float64 {
+func (c *Controller) updateShedShare(pressure float64, queueDelay time.Duration, peers []protocol.MemberLoad) float64 {
 	if len(peers) == 0 {
 		c.integral, c.subscriptionShare = 0, 0
 		return 0
 	}
-	lowestPressure, lowestShare := math.Inf(1), c.integral
+	lowestPressure, lowestShare, lowestDelay := math.Inf(1), c.integral, time.Duration(math.MaxInt64)
 	for _, peer := range peers {
 		lowestPressure, lowestShare = min(lowestPressure, computePressure(peer)), min(lowestShare, float64(peer.ShedPercent)/100)
+		lowestDelay = min(lowestDelay, peer.QueueDelay)
 	}
 	excess := min(max(pressure-max(lowestPressure+pressureTolerance, busyPressure), -maxError), maxError)
 	// A share that all members shed moves no load, so it decays.
@@ -134,7 +137,7 @@ func (c *Controller) updateShedShare(pressure float64, peers []protocol.MemberLo
 	if c.integral == 1 || excess < 0 {
 		c.subscriptionShare = min(max(c.subscriptionShare+subscriptionGainPerSecond*excess*UpdateInterval.Seconds(), 0), 1)
 	}
-	return min(max(c.integral+proportionalGain*excess, 0), 1)
+	return min(max(c.integral+proportionalGain*excess+gainPerDelaySecond*(queueDelay-lowestDelay).Seconds(), 0), 1)
 }
 
 // computePressure combines two signals. Utilization rises before any queue does. The
