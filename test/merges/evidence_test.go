@@ -132,3 +132,26 @@ func TestUpstreamChangesLinesWhoseEditAndUndoItHasBothTaken(t *testing.T) {
 	f.CommitEdits(expected)
 	f.RequireTreeAfterImport("", expected)
 }
+
+func TestAgentsRewriteASquashedLineOfAUnionFile(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{".gitattributes": "* merge=union\n", "middle": "top\nbottom\n", "end": "0\n"})
+	f.SaveFiles("agent", tree{"middle": "top\nfirst\nbottom\n", "end": "0\nfirst\n"})
+	f.RunCommand(0, "export . --branch night")
+	f.SaveFiles("agent", tree{"middle": "top\nsecond\nbottom\n", "end": "0\nsecond\n"})
+	f.SquashWithoutTrailers("night")
+	f.CommitEdits(tree{"end": "0\nfirst\nlater\n"})
+	f.RequireTreeAfterImport("", tree{".gitattributes": "* merge=union\n", "middle": "top\nsecond\nbottom\n", "end": "0\nsecond\nlater\n"})
+}
+
+func TestImportKeepsACollectedRevertOfARebasedExport(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"README": "text\n"})
+	for _, path := range []string{"first", "second", "third"} {
+		f.SaveFiles("agent", tree{path: path + "\n"})
+	}
+	f.RunCommand(0, "export . --branch night --per-change")
+	f.CommitEdits(tree{"upstream": "1\n"})
+	f.RunGit("cherry-pick", "HEAD..night")
+	f.SaveFiles("agent", tree{"first": absent, "second": absent})
+	f.CollectHistory()
+	f.RequireTreeAfterImport("", tree{"README": "text\n", "third": "third\n", "upstream": "1\n"})
+}

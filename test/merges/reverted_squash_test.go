@@ -1,6 +1,7 @@
 package merges
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
@@ -42,5 +43,40 @@ func TestRevertOfASquashConflictsIfAnEarlierExportIsTheMergeBase(t *testing.T) {
 			f.RequireConflicts("file")
 			f.RequireTreeAfterImport("--on-conflict "+test.side, tree{"file": test.expected})
 		})
+	}
+}
+
+func TestUpstreamsRevertUndoesAnExportOnlyIfUpstreamHadAllOfIt(t *testing.T) {
+	text := campaigntest.GenerateLines("line", 20)
+	base, edited := tree{"config": text}, tree{"config": text + "enabled\n"}
+	for name, other := range map[string]tree{
+		"another file": {"config": text, "feature": "1\n"}, "another hunk": {"config": "feature\n" + text},
+	} {
+		for _, isCommitPresent := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " ", isCommitPresent), func(t *testing.T) {
+				f := campaigntest.StartGitFixture(t, base)
+				f.SaveFiles("agent", other)
+				f.CommitEdits(tree{"upstream": "1\n"})
+				f.RunCommand(0, "import .")
+				f.SaveFiles("agent", tree{"config": other["config"] + "enabled\n"})
+				f.RunCommand(0, "export . --branch night")
+				expected := f.ReadStore()
+				f.CommitEdits(edited)
+				f.CommitEdits(base)
+				importer := f
+				if !isCommitPresent {
+					importer = f.WithRepository(f.CreateClone("--single-branch"))
+				}
+				importer.RequireTreeAfterUndoConflict("store", expected)
+
+				f.RunGit("merge", "--squash", "night")
+				f.CommitEdits(tree{"changelog": "1\n"})
+				f.RunGit("revert", "--no-edit", "HEAD")
+				if !isCommitPresent {
+					importer.RunGit("pull", "--quiet")
+				}
+				importer.RequireTreeAfterImport("", tree{"config": text, "upstream": "1\n"})
+			})
+		}
 	}
 }

@@ -44,6 +44,7 @@ func TestBaseSearch(t *testing.T) {
 		"upstream takes that export twice":  {"abc", "abc aXc* abc", "abc aXc* abc aXc*", "abc", false},
 		"an import removed a quoted export": {"abc", "abc aXc* abc!", "abc aXc*", "abc", false},
 		"upstream reverts an export":        {"abc", "abc aXc*", "abc aXc abc", "aXc", false},
+		"upstream reverts a part of one":    {"abc", "abc aXc*", "abc aXc abc", "abc", false},
 		"upstream takes the agents' revert": {"abc", "abc aXc* abc aXc*", "abc aXc! abc!", "abc", false},
 		"upstream reverts its own edit":     {"abc", "abc aXc", "abc aXc abc", "abc", false},
 		"upstream returns to imported text": {"aUc", "abc! aUc! aXc", "aUc abc", "aUc", false},
@@ -52,9 +53,13 @@ func TestBaseSearch(t *testing.T) {
 		"collected history":                 {"abc", "abc^ aXc* aYc", "abc aXc", "aXc", false},
 		"union at another index":            {"aU", "a aX* aXU!", "aU aUX", "aUX", true},
 		"union next to upstream's lines":    {"a", "a aX* aXY", "a aU aUX aUXV", "aX", true},
+		"union line that agents rewrote":    {"ab", "ab aXb* aYb aZb", "ab aXb", "aXb", true},
+		"union line that agents removed":    {"ab", "ab aXb* ab aYb", "ab aXb", "ab", true},
+		"union line rewritten and removed":  {"ab", "ab aXb* aYb ab", "ab aXb", "ab", true},
+		"union line removed beside another": {"ab", "ab aXb* aXYb aYb", "ab aXb", "ab", true},
 		"union with one line of a record":   {"ab", "ab abXY*", "ab aYb", "ab", true},
 	} {
-		search := NewBaseSearch(parseFile(test.base), test.isUnion)
+		search := NewBaseSearch(parseFile(test.base), test.isUnion, func(string, uint64) bool { return !strings.Contains(name, "a part") })
 		visitVersions(test.upstream, search.AddUpstream)
 		visitVersions(test.store, search.AddStored)
 		base, _ := search.GetBase()

@@ -14,6 +14,8 @@ const maxUpstreamVersions = 1000
 type BaseSearch struct {
 	base    origin
 	isUnion bool
+	// hasWholeExport is the argument of NewBaseSearch.
+	hasWholeExport func(commit string, position uint64) bool
 	// upstream has the versions without their contents, and upstreamHunks the difference from the base to each.
 	upstream      []Version
 	upstreamHunks [][]hunk
@@ -44,13 +46,18 @@ type tenure struct {
 	isAuthored, isComplete, isDone bool
 	// isRepeated means that the side had the hunk before those lines too.
 	isRepeated bool
-	// exports are those of each version with the hunk, and firstExports those of the oldest.
+	// exports are those of each version with the hunk. firstExports and firstCommit are those of the oldest.
 	exports, firstExports []uint64
+	firstCommit           string
+	// newerText has the hunks that touch a floating one in the previous version. isVacated means that a version had none.
+	newerText string
+	isVacated bool
 }
 
 // NewBaseSearch returns a search that needs all calls of AddUpstream before the first of AddStored.
-func NewBaseSearch(base File, isUnion bool) *BaseSearch {
-	return &BaseSearch{base: newOrigin(base), isUnion: isUnion, isListed: map[hunk]bool{}}
+// hasWholeExport reports whether a commit of upstream has every change of the export of position.
+func NewBaseSearch(base File, isUnion bool, hasWholeExport func(commit string, position uint64) bool) *BaseSearch {
+	return &BaseSearch{base: newOrigin(base), isUnion: isUnion, hasWholeExport: hasWholeExport, isListed: map[hunk]bool{}}
 }
 
 // AddUpstream takes the next older version of upstream.
@@ -121,7 +128,7 @@ func (s *BaseSearch) AddStored(version Version) {
 
 // isOpen reports whether older versions of the store can change the result.
 func (c *candidate) isOpen() bool {
-	return !c.store.isDone && (!c.store.isUndone || len(c.upstream.firstExports) > 0)
+	return !c.store.isDone && (!c.store.isUndone || len(c.upstream.firstExports) > 0 || c.isFloating && !c.store.isVacated)
 }
 
 func (t *tenure) addVersion(target *candidate, version Version, hunks []hunk) {
@@ -132,6 +139,11 @@ func (t *tenure) addVersion(target *candidate, version Version, hunks []hunk) {
 		isExact = slices.ContainsFunc(touching, func(listed hunk) bool { return listed.text == target.text })
 		isHeld = slices.ContainsFunc(hunks, func(listed hunk) bool { return containsLines(listed.text, target.text) })
 		isBase = !isHeld && !slices.ContainsFunc(hunks, func(listed hunk) bool { return sharesLine(listed.text, target.text) })
+		text := joinTexts(touching)
+		if isHeld && !t.isHeld && !t.isVacated && t.isUndoAuthored && hasNewLine(t.newerText, text) {
+			t.isUndone = false // the next version rewrote the lines
+		}
+		t.newerText, t.isVacated = text, t.isVacated || len(touching) == 0
 	}
 	switch {
 	case t.isDone:
@@ -140,12 +152,29 @@ func (t *tenure) addVersion(target *candidate, version Version, hunks []hunk) {
 		t.isDone = true
 	case isHeld:
 		t.isHeld, t.isExact, t.isAuthored = true, t.isExact || isExact, version.IsAuthored
-		t.exports, t.firstExports = append(t.exports, version.Exports...), version.Exports
+		t.exports, t.firstExports, t.firstCommit = append(t.exports, version.Exports...), version.Exports, version.Commit
 	case isBase && t.isHeld:
 		t.isComplete, t.isDone = true, true
 	case isBase:
 		t.isUndone, t.isUndoAuthored = true, version.IsAuthored
 	}
+}
+
+func joinTexts(hunks []hunk) string {
+	var text strings.Builder
+	for _, listed := range hunks {
+		text.WriteString(listed.text)
+	}
+	return text.String()
+}
+
+func hasNewLine(text, older string) bool {
+	for line := range strings.Lines(text) {
+		if isDistinctive(line) && !containsLines(older, line) {
+			return true
+		}
+	}
+	return false
 }
 
 func sharesLine(text, other string) bool {
@@ -159,7 +188,7 @@ func sharesLine(text, other string) bool {
 
 // isShared reports whether the facts show that upstream has had the store's own hunk.
 // If a side has undone it, equal text is not enough, because the other side may have written that by itself.
-func (c *candidate) isShared() bool {
+func (s *BaseSearch) isShared(c *candidate) bool {
 	isQuoted := func(position uint64) bool { return slices.Contains(c.store.exports, position) }
 	switch {
 	case !c.store.isComplete || !c.store.isAuthored || !c.store.isExact:
@@ -167,7 +196,9 @@ func (c *candidate) isShared() bool {
 	case c.store.isUndone:
 		return c.store.isUndoAuthored && !c.upstream.isRepeated && slices.ContainsFunc(c.upstream.firstExports, isQuoted)
 	}
-	return !c.upstream.isUndone || c.upstream.isUndoAuthored && len(c.store.exports) > 0
+	isTaken := func(position uint64) bool { return s.hasWholeExport(c.upstream.firstCommit, position) }
+	return !c.upstream.isUndone ||
+		c.upstream.isUndoAuthored && (slices.ContainsFunc(c.upstream.firstExports, isQuoted) || slices.ContainsFunc(c.store.exports, isTaken))
 }
 
 // GetBase returns the base with upstream's newest shared hunks, and the first export that had each of them.
@@ -180,7 +211,7 @@ func (s *BaseSearch) GetBase() (_ File, exports []uint64) {
 			}
 			return newer.touches(listed.hunk)
 		}
-		if listed.isShared() && !slices.ContainsFunc(shared, isSuperseded) {
+		if !slices.ContainsFunc(shared, isSuperseded) && s.isShared(listed) {
 			if shared = append(shared, listed.hunk); len(listed.store.exports) > 0 {
 				exports = append(exports, slices.Min(listed.store.exports))
 			}

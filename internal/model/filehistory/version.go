@@ -28,6 +28,8 @@ type Version struct {
 	IsAuthored bool
 	// Exports are the exported positions at which the store had it or, upstream, those whose trailers its commit has.
 	Exports []uint64
+	// Commit is that of a version of upstream.
+	Commit string
 	// IsParent means that it is no state of the store, but that of the imported commit which the next newer version descends from.
 	IsParent bool
 }

@@ -49,11 +49,16 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 	}
 	replacePosition, _ := b.lineage.FindReplacePosition()
 	b.upstreamExports = map[string][]uint64{}
+	continuations := map[uint64][]uint64{}
 	for index, other := range listed {
 		isNew, isOnRef := index < len(committed), index >= len(committed)+len(recorded)
 		// The commit of a single change counts only if it ends an export, which has a record, or the part that upstream has taken.
-		if isNew && isContinued[other.Position] && !b.hasTree(other.Position) ||
-			isOnRef && (other.IsRewritten || other.ParentPosition != 0 && !isQuoted[other.Position]) {
+		// A collected one is a part of the export that continues it.
+		if isNew && isContinued[other.Position] && !b.hasTree(other.Position) {
+			continuations[other.ParentPosition] = continuations[other.Position]
+			b.upstreamExports[other.Commit] = append(b.upstreamExports[other.Commit], continuations[other.Position]...)
+			continue
+		} else if isOnRef && (other.IsRewritten || other.ParentPosition != 0 && !isQuoted[other.Position]) {
 			continue
 		}
 		// The history hash of a collected position is unknown, so only a tag shows that its export is this cluster's.
@@ -69,6 +74,7 @@ func (b *Bases) loadExports(ctx context.Context, tags []client.Tag) error {
 		}
 		if isNew && added.isVerified {
 			b.upstreamExports[other.Commit] = append(b.upstreamExports[other.Commit], other.Position)
+			continuations[other.ParentPosition] = []uint64{other.Position}
 		}
 		// The store does not descend from an export whose changes an import with --replace may have removed.
 		if other.Position > replacePosition && added.isVerified && added.hasCommit && isMerged {

@@ -45,7 +45,7 @@ func (b *Bases) loadUpstreamHistory(ctx context.Context) (*upstreamHistory, erro
 		mergesExport := len(parents[commit]) > 1 && isMerged[parents[commit][1]]
 		commits = append(commits, commit)
 		history.versions = append(history.versions, filehistory.Version{
-			Position: lineage.UnboundedPosition, IsAuthored: len(quoted) == 0 && !mergesExport, Exports: quoted,
+			Position: lineage.UnboundedPosition, IsAuthored: len(quoted) == 0 && !mergesExport, Exports: quoted, Commit: commit,
 		})
 		index := slices.IndexFunc(parents[commit], func(parent string) bool { return parents[parent] != nil || parent == lastImport.commit })
 		if index < 0 {
