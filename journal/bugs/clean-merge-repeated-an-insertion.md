@@ -10,6 +10,7 @@
 
 **Cost.** In 10,000 random merges with half of the lines repeated, clean results that differ from git's fell from 1 to 0, and conflicts that git does not have rose from 19 to 25. Without repeated lines nothing changed.
 
-**Still open.** A common insertion of a line that the base already has elsewhere can still be doubled. 19 of those merges are clean where git conflicts, as before.
+**A line that the base has elsewhere** could still be doubled. Joining those edits too made the comparison with git fall below its bound of 99%, because both sides often add a common line by chance.
+They are now joined only if a diff of the two sides pairs the two copies. In 5,000 such merges, conflicts that git does not have rose from 13 to 22, and no clean result differs from git's.
 
-**Test.** `TestCleanMergeDoesNotRepeatACommonInsertion`.
+**Tests.** `TestCleanMergeDoesNotRepeatACommonInsertion`, `TestCleanMergeDoesNotRepeatAnInsertionThatTheBaseHasElsewhere`.

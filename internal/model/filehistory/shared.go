@@ -170,7 +170,7 @@ func joinTexts(hunks []hunk) string {
 
 func hasNewLine(text, older string) bool {
 	for line := range strings.Lines(text) {
-		if isDistinctive(line) && !containsLines(older, line) {
+		if linediff.IsDistinctive(line) && !containsLines(older, line) {
 			return true
 		}
 	}
@@ -179,7 +179,7 @@ func hasNewLine(text, older string) bool {
 
 func sharesLine(text, other string) bool {
 	for line := range strings.Lines(other) {
-		if isDistinctive(line) && containsLines(text, line) {
+		if linediff.IsDistinctive(line) && containsLines(text, line) {
 			return true
 		}
 	}

@@ -4,7 +4,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"unicode"
+
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 )
 
 // UndoSearch finds the changes that a merge gives a side although that side has made and undone them.
@@ -73,17 +74,12 @@ func NewUndoSearch(current, merged File, options UndoOptions) *UndoSearch {
 	}
 	for index, listed := range s.hunks {
 		for line := range strings.Lines(listed.text) {
-			if indexes := s.additions[line]; merged.isText() && isDistinctive(line) && !slices.Contains(indexes, index) {
+			if indexes := s.additions[line]; merged.isText() && linediff.IsDistinctive(line) && !slices.Contains(indexes, index) {
 				s.additions[line] = append(indexes, index)
 			}
 		}
 	}
 	return s
-}
-
-// isDistinctive excludes lines such as "}", whose alignment in a diff is arbitrary.
-func isDistinctive(line string) bool {
-	return strings.ContainsFunc(line, func(character rune) bool { return unicode.IsLetter(character) || unicode.IsDigit(character) })
 }
 
 // likeness says how much of a change a version has.
@@ -140,7 +136,7 @@ func (s *UndoSearch) listFeatures(file File) map[feature]likeness {
 				compared = editableText
 			}
 			for lineIndex := max(edit.start, target.start); lineIndex < min(edit.end, target.end); lineIndex++ {
-				if isDistinctive(s.current.lines[lineIndex]) {
+				if linediff.IsDistinctive(s.current.lines[lineIndex]) {
 					features[feature{hunkIndex: index, kind: removedLine, lineIndex: lineIndex}] = compared
 				}
 			}

@@ -1,10 +1,12 @@
 package linediff
 
 import (
+	"sort"
 	"strings"
+	"sync"
 )
 
-// joinAmbiguousEdits sets joinedEnds of both sides. If both add the same new line, with only repeated lines between the two edits,
+// joinAmbiguousEdits sets joinedEnds of both sides. If both add the same line, with only repeated lines between the two edits,
 // that may be one insertion which their diffs aligned differently. Such edits form one region, so the line is not silently doubled.
 func joinAmbiguousEdits(baseLines []string, ours, theirs *mergeSide) {
 	isShared := findSharedInsertions(ours, theirs)
@@ -25,22 +27,43 @@ func joinAmbiguousEdits(baseLines []string, ours, theirs *mergeSide) {
 	for _, sides := range [][2]*mergeSide{{ours, theirs}, {theirs, ours}} {
 		earlier, later := sides[0], sides[1]
 		earlier.joinedEnds = map[int]int{}
+		getEdits := sync.OnceValue(func() []Edit { return ComputeEdits(earlier.lines, later.lines) })
 		lastEdits, remaining := map[string]Edit{}, earlier.edits
 		for _, edit := range later.edits {
 			for ; len(remaining) > 0 && remaining[0].OldEnd <= edit.OldStart; remaining = remaining[1:] {
 				for _, line := range earlier.getAddedLines(remaining[0]) {
-					if isShared[line] && counts[line] == 0 {
+					if isShared[line] {
 						lastEdits[line] = remaining[0]
 					}
 				}
 			}
-			for _, line := range later.getAddedLines(edit) {
-				if previous, isAdded := lastEdits[line]; isAdded && uniqueCounts[previous.OldEnd] == uniqueCounts[edit.OldStart] {
+			for offset, line := range later.getAddedLines(edit) {
+				previous, isAdded := lastEdits[line]
+				if !isAdded || uniqueCounts[previous.OldEnd] != uniqueCounts[edit.OldStart] {
+					continue
+				}
+				// A line that the base has is often added twice by chance, so a diff of the two sides must pair its copies.
+				if counts[line] == 0 || isWithin(findOldIndex(getEdits(), edit.NewStart+offset), previous) {
 					earlier.joinedEnds[previous.OldStart] = edit.OldStart
 				}
 			}
 		}
 	}
+}
+
+func isWithin(newIndex int, edit Edit) bool {
+	return edit.NewStart <= newIndex && newIndex < edit.NewEnd
+}
+
+// findOldIndex returns the index that a line had before edits, or -1 if they add it.
+func findOldIndex(edits []Edit, newIndex int) int {
+	count := sort.Search(len(edits), func(index int) bool { return edits[index].NewStart > newIndex })
+	if count == 0 {
+		return newIndex
+	} else if last := edits[count-1]; newIndex >= last.NewEnd {
+		return newIndex - last.NewEnd + last.OldEnd
+	}
+	return -1
 }
 
 func (s *mergeSide) getAddedLines(edit Edit) []string { return s.lines[edit.NewStart:edit.NewEnd] }

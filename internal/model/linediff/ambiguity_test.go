@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func joinWords(words string) []byte { return []byte(strings.ReplaceAll(words, " ", "\n") + "\n") }
@@ -22,8 +20,8 @@ func TestCleanMergeDoesNotRepeatACommonInsertion(t *testing.T) {
 	require.Equal(t, joinWords("a new 2 b 2 new c"), merged)
 }
 
-func TestKnownIssueCleanMergeRepeatsAnInsertionThatTheBaseHasElsewhere(t *testing.T) {
+func TestCleanMergeDoesNotRepeatAnInsertionThatTheBaseHasElsewhere(t *testing.T) {
 	base, ours, theirs := joinWords("a 2 2 b c x"), joinWords("a 0 2 2 x 2 1 d c x"), joinWords("a 2 x 2 b c x")
 	merged, conflictCount := MergeTexts(base, ours, theirs, "ours", "theirs")
-	knownissue.ExpectFailure(t, conflictCount > 0 || strings.Count(string(merged), "x") == 2, "x is inserted once", string(merged))
+	require.Positive(t, conflictCount, "%s", merged)
 }
