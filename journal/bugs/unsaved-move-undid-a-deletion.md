@@ -17,8 +17,11 @@ An independent tester (a model) of checkouts broke it, and it was undone:
 
 **Fix.** The preflight takes the contents that both sides deleted, also by a deletion that an earlier sync deferred. It leaves out empty ones, those that the store renamed, and those that another tracked file has. Each new file with such a content gets the conflict `deleted_in_store`, without a label. That avoids the three faults of the first attempt.
 
-**Still open.** A file that was moved and edited is a new file. So is one that is moved again after the conflict.
+A second round added moved and edited files: a new file also gets the conflict if the lines that it shares with such a content are half of the larger, as in git's detection of renames.
+The sync then reads the deleted versions, unless every new file matches exactly. If they were collected, the deletion has a conflict already.
+
+**Still open.** A file that is moved again after the conflict is a new file.
 
 **Cost.** A sync that meets a deletion on both sides reads the records, walks the directory and hashes the new files. In a mount, a copy of an unfetched file with the same content gets a false conflict.
 
-**Tests.** `TestMoveOfAFileThatTheStoreDeletedIsAConflict`, `TestSyncAcceptsEqualMovesAndDeletions`, `TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted`.
+**Tests.** `TestMoveAndEditOfAFileThatTheStoreDeletedIsAConflict`, `TestMoveOfAFileThatTheStoreDeletedIsAConflict`, `TestSyncAcceptsEqualMovesAndDeletions`, `TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted`.

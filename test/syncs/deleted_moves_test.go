@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestSyncAcceptsANewCopyOfAFileThatBothSidesDeleted(t *testing.T) {
@@ -52,13 +50,16 @@ func TestMoveOfAFileThatTheStoreDeletedIsAConflict(t *testing.T) {
 	require.Equal(t, "auth/kept\nlogin/debug\n", f.Run("ls"))
 }
 
-func TestKnownIssueSyncMissesAMovedAndEditedFileThatTheStoreDeleted(t *testing.T) {
+func TestMoveAndEditOfAFileThatTheStoreDeletedIsAConflict(t *testing.T) {
 	f := startFixture(t)
 	f.SaveFiles("setup", tree{"old": "debug\n"})
 	directory := f.CreateCheckout()
-	runShell(t, directory, "mv old new; echo edit >>new")
+	runShell(t, directory, "mv old new; echo edit >>new; echo unrelated >added")
 	f.SaveFiles("other", tree{"old": absent})
-	output, exitCode := f.runScript(directory, "cutlog sync")
-	require.Contains(t, output, "at position 2")
-	knownissue.ExpectFailure(t, exitCode == exitConflict, "the sync reports a conflict", output)
+	output := f.RunIn(directory, exitConflict, "sync").Stderr
+	require.Contains(t, output, "new: changed here but deleted in the store")
+	require.NotContains(t, output, "added")
+	f.RunIn(directory, exitConflict, "save")
+	f.RunIn(directory, 0, "save", "--resolved", "new")
+	require.Equal(t, "added\nnew\n", f.Run("ls"))
 }

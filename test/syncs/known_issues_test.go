@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -18,21 +16,6 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
-
-// The steps are those of `sed -i`. A checkout cannot see the read, so the renamed file gets the synced version as its base.
-func TestKnownIssueRenameAfterASyncDropsTheSyncedLine(t *testing.T) {
-	f := startFixture(t)
-	f.SaveFiles("setup", tree{"file": "first\nmiddle\nlast\n", ".gitignore": "temporary\n"})
-	directory := f.CreateCheckout()
-	f.SaveFiles("other", tree{"file": "first\nmiddle\nother\n"})
-	runShell(t, directory, "sed s/first/own/ file >temporary")
-	f.RunIn(directory, 0, "sync")
-	require.NoError(t, os.Rename(filepath.Join(directory, "temporary"), filepath.Join(directory, "file")))
-	output, exitCode := f.runScript(directory, "cutlog save")
-	require.Contains(t, []int{0, exitConflict}, exitCode, output)
-	stored := f.Run("cat", "file")
-	knownissue.ExpectFailure(t, strings.Contains(stored, "other"), "the store keeps the other agent's line", stored)
-}
 
 // triggerWriter calls onMatch before it passes on the bytes that complete pattern, and before all later ones.
 type triggerWriter struct {

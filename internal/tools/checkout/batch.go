@@ -309,6 +309,9 @@ func (r *syncRun) downloadContents(ctx context.Context, entries []client.Entry) 
 
 func (r *syncRun) commitBatch(updates []update) error {
 	now, err := r.readFileSystemClock()
+	if r.commitTime = now; now == 0 && err == nil && r.lazy == nil {
+		r.commitTime, err = r.touchClockFile()
+	}
 	if err != nil {
 		return err
 	}
@@ -380,5 +383,5 @@ func (r *syncRun) commitUpdate(state *transaction, applied *update) error {
 		r.result.MergedPaths = append(r.result.MergedPaths, path)
 	}
 	next := applied.buildRecord()
-	return state.setRecord(path, applied.base.fileState, &next)
+	return errors.Join(state.setRecord(path, applied.base.fileState, &next), r.recordReplacedBase(state, applied))
 }

@@ -14,7 +14,7 @@
 //
 //   - refuses an edit that would not survive a merge to an earlier target and back;
 //   - finds exact renames, through the change that deleted each edited or deleted path;
-//   - records the conflicts of new files that are in removed directories, or have the content of a deleted file;
+//   - records the conflicts of new files that are in removed directories, or are similar to a deleted file;
 //   - defers unsaved deletions or moves them to their new paths, before a write can hide them.
 //
 // Each batch of paths then takes these steps, and each step can be resumed after a kill:
@@ -28,7 +28,7 @@
 //  4. It renames each new file to its path, and exchanges each other staged file with the local one. If the old file
 //     has changed or has a writer, it exchanges them again. After a kill, the staged path or "staging/installed" shows
 //     whether the intent took effect, so no merge happens twice. Without either, the content decides, and a file that
-//     is neither the old nor the new one is a conflict.
+//     is neither the old nor the new one is a conflict. So is a new file that was staged, and is now at neither path.
 //  5. It prunes empty directories, flushes the files and their directories, and commits the records.
 //
 // To carry an edit along a rename, one batch creates the merged file and the next deletes the old one. After an
@@ -66,6 +66,7 @@
 //     checked.
 //   - "staging/RANDOM/PATH": The new files of the first sync, which it installs by whole directories.
 //   - "staging/installed": A line with the percent-encoded path of each staged file or directory that is in the tree.
+//     The suffix "/" marks a new file that existed just before the renames, and "//" one that a recovery has deleted.
 //   - "removing/": Files that a sync is deleting, or replacing without an atomic exchange, until they are checked. Each
 //     name is the SHA-256 of the path.
 //   - "displaced/SECONDS/": Replaced and deleted files, by the Unix time at which they left the tree. Each name is
@@ -91,7 +92,7 @@
 //
 // Each item gives the bucket, its key in parentheses, and the value.
 //
-//   - "metadata" ("metadata"): JSON: "format_version" (4), "servers", "history_id", "agent", "prefixes", "head",
+//   - "metadata" ("metadata"): JSON: "format_version" (5), "servers", "history_id", "agent", "prefixes", "head",
 //     "latest_position" (the highest of any save or former "head"), "records_digest", "records_checksum", in a lazy
 //     checkout "is_lazy" and "sync_times", and while they are unfinished "sync_target", "lacks_intents",
 //     "compares_records" and "pending_save".
@@ -104,7 +105,7 @@
 //   - "unaligned" (path): The record may differ from the tree at "head". Empty, or "undecodable" if its version does
 //     not decode. In a lazy checkout, "unreadable" if it has no record and its target does not decode; it is then lazy.
 //   - "conflicts" (path): "markers", "unmergeable", "deleted_locally", "deleted_in_store", "directory_removed",
-//     "renamed_in_store" or "outcome_expired".
+//     "renamed_in_store", "stale_edit" or "outcome_expired".
 //   - "removed_directories" (path): The directory of a "directory_removed" conflict.
 //   - "stored_directories" (path and a slash): In a lazy checkout, "lazy" if the stored directory has a file that is
 //     not claimed, and otherwise "claimed".
@@ -128,6 +129,9 @@
 //     and its birth time. Untracked files at or below the path are not saved.
 //   - "newly_ignored" (path): Empty if the untracked file was an edit until an arriving rule ignored it. "conflict" if
 //     ".cutlog/exclude" did not match it when it got "deleted_in_store".
+//   - "replaced" (path): The mode, SHA-256 and version of the base that a sync replaced or deleted; the mode, SHA-256
+//     and inode of the file that it wrote; the file system's time of its commit in nanoseconds, or 0; and the Unix time.
+//     A save of the path deletes it, and so does a sync after an hour if the file has no edit.
 //
 // An entry's checksum is the XXH64 of the three big-endian XXH64 values of its bucket's name, its key and its value.
 // Each command first verifies the database's pages, these checksums, and its transaction ID against "generation".
@@ -136,9 +140,11 @@
 //
 // The first command migrates a checkout of an earlier version in one transaction, and keeps every entry.
 //
-// Version 3 has no "removed_directories", "stored_directories" or "renames". A "withheld" value has five flags: found
-// absent, name ignored at any depth, only a possible copy, directory, type unknown. Each of its files has a list of
-// 64-bit line hashes and a flag instead of the inode and birth time.
+// Version 4 has no "replaced".
+//
+// Version 3 also has no "removed_directories", "stored_directories" or "renames". A "withheld" value has five flags:
+// found absent, name ignored at any depth, only a possible copy, directory, type unknown. Each of its files has a list
+// of 64-bit line hashes and a flag instead of the inode and birth time.
 //
 // Version 2 also has no checksums, "generation", "unreported", "markers", "deletions" or "newly_ignored". Its
 // "withheld" values are empty, and its "staged" has only replacements. After the migration, the next scan reads every

@@ -73,7 +73,7 @@ func (c *Checkout) WriteEdits(ctx context.Context, store *client.Client, edits [
 	if err == nil {
 		err = c.updateState(func(state *transaction) (err error) {
 			for _, edit := range edits {
-				if edit.HasConflict {
+				if err = errors.Join(err, state.Bucket(replacedBucket).Delete([]byte(edit.Base.Path))); edit.HasConflict {
 					err = errors.Join(err, state.addMarkerLabel(formatMarkerLabel(position)), state.setConflict(edit.Base.Path, ConflictMarkers))
 				}
 			}

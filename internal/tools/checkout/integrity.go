@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/bbolt"
@@ -48,8 +47,7 @@ func computeStateChecksum(tx *bbolt.Tx) []byte {
 
 func (c *Checkout) verifyState(tx *bbolt.Tx) error {
 	for _, name := range allBuckets {
-		isNewInVersion4 := slices.ContainsFunc(bucketsSinceVersion4, func(added []byte) bool { return bytes.Equal(name, added) })
-		if tx.Bucket(name) == nil && (c.metadata.FormatVersion > 3 || !isNewInVersion4) {
+		if tx.Bucket(name) == nil && c.metadata.FormatVersion >= firstVersions[string(name)] {
 			return c.database.NewDamageError(fmt.Sprintf("bucket %s is missing", name))
 		}
 	}

@@ -75,13 +75,14 @@ func (r *syncRun) mergeVersions(
 	// The local attributes apply, as in git, and also those that arrive with the same sync.
 	localDriver, localErr := r.withheld.rules.former.GetMergeDriver(basePath)
 	storedDriver, storedErr := r.targetRules.GetMergeDriver(u.target.Path)
-	if err := errors.Join(err, localErr, storedErr); err != nil {
+	isStale, staleErr := r.isStaleEdit(ctx, r.store, basePath, &u.base, local)
+	if err := errors.Join(err, localErr, storedErr, staleErr); err != nil {
 		return merged, err
 	}
 	options := filemerge.Options{Driver: max(localDriver, storedDriver), OursLabel: "local", TheirsLabel: formatMarkerLabel(u.target.Version)}
 	merged, outcome := filemerge.Merge(base, ours, theirs, options)
 	switch {
-	case outcome == filemerge.Markers:
+	case outcome == filemerge.Markers && !isStale:
 		err = r.viewState(func(state *transaction) error {
 			// Markers end with their removal, so they must not replace a conflict whose stored change the base has and the file lacks.
 			if u.conflict = ConflictMarkers; !u.base.isAbsent() && state.getConflict(basePath).needsResolvedFlag() {
@@ -89,8 +90,10 @@ func (r *syncRun) mergeVersions(
 			}
 			return nil
 		})
-	case outcome == filemerge.Unmergeable:
+	case outcome == filemerge.Markers, outcome == filemerge.Unmergeable:
 		u.conflict = ConflictUnmergeable
+	case isStale:
+		u.conflict = ConflictStaleEdit
 	case u.isBeforeLatest && !filemerge.IsReversible(base, ours, theirs, merged, options):
 		u.blockReason = reasonIrreversible
 	}

@@ -80,6 +80,9 @@ func (c *Checkout) loadMetadata() error {
 	if err == nil && c.metadata.FormatVersion == 3 {
 		err = c.updateState(migrateFromVersion3)
 	}
+	if err == nil && c.metadata.FormatVersion == 4 {
+		err = c.updateState(func(state *transaction) error { state.FormatVersion = stateFormatVersion; return nil })
+	}
 	return err
 }
 

@@ -1,6 +1,7 @@
 package checkout
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -38,4 +39,21 @@ func TestRecoveryWithoutIntentsPrunesTheDirectoryOfAnIncompleteFile(t *testing.T
 	require.NoError(t, f.root.WriteFile("deep/file", []byte("comp"), 0o666))
 	require.NoError(t, f.inferRecords(ctx, []update{{target: entries[0]}}))
 	require.False(t, f.hasPath("deep"))
+}
+
+func TestMigrationFromVersion4(t *testing.T) {
+	directory := t.TempDir()
+	checkout, err := Create(directory, Settings{})
+	require.NoError(t, err)
+	require.NoError(t, checkout.updateState(func(state *transaction) error {
+		state.FormatVersion = 4
+		return errors.Join(state.DeleteBucket(replacedBucket), state.setConflict("file", ConflictUnmergeable))
+	}))
+	defer checkout.Close()
+	require.NoError(t, checkout.loadMetadata())
+	require.Equal(t, stateFormatVersion, checkout.metadata.FormatVersion)
+	require.NoError(t, checkout.viewState(func(state *transaction) error {
+		require.Equal(t, ConflictUnmergeable, state.getConflict("file"))
+		return checkout.verifyState(state.Tx)
+	}))
 }

@@ -7,19 +7,25 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/apierror"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/tools/checkout/deferredread"
 	"github.com/civet-labs/cutlog/internal/tools/localfs"
 )
 
-// recordMovedFiles gives ConflictDeletedInStore to each new file with the content of one that both sides have deleted.
+// recordMovedFiles gives ConflictDeletedInStore to each new file with at least half of the content of one that both sides have deleted.
 // A save of it would undo the store's deletion.
 func (p *preflight) recordMovedFiles(ctx context.Context, deletedBases map[string]record, renames map[string]client.Entry) error {
-	isDeleted, err := p.findDeletedContents(ctx, deletedBases, renames)
-	if err != nil || len(isDeleted) == 0 {
+	deleted, err := p.findDeletedContents(ctx, deletedBases, renames)
+	if err != nil || len(deleted) == 0 {
 		return err
 	}
+	loadIndex := sync.OnceValues(func() (*linediff.SimilarityIndex, error) { return p.loadDeletedIndex(ctx, deleted) })
 	cursor := localfs.NewCursor(p.root)
 	defer cursor.Close()
 	entries, err := listEntries(cursor, "")
@@ -44,7 +50,16 @@ func (p *preflight) recordMovedFiles(ctx context.Context, deletedBases map[strin
 		}
 		for _, path := range paths {
 			// A file that cannot be read cannot be saved either.
-			if local, err := inspectPath(cursor, path, &record{}); err == nil && isDeleted[local.sha256] {
+			local, err := inspectPath(cursor, path, &record{})
+			_, isMoved := deleted[local.sha256]
+			if err == nil && !isMoved {
+				index, err := loadIndex()
+				if err != nil {
+					return err
+				}
+				isMoved = index.HasSimilarText(local.content)
+			}
+			if isMoved {
 				movedPaths = append(movedPaths, path)
 			}
 		}
@@ -61,11 +76,34 @@ func (p *preflight) recordMovedFiles(ctx context.Context, deletedBases map[strin
 	})
 }
 
-// findDeletedContents returns the hashes of those deletedBases that the store has deleted too, without a rename.
+// loadDeletedIndex omits a content that cannot be read.
+func (p *preflight) loadDeletedIndex(ctx context.Context, deleted map[client.Hash]fileVersion) (*linediff.SimilarityIndex, error) {
+	key := fmt.Sprintln("deleted contents", deleted)
+	return deferredread.Read(ctx, key, func(ctx context.Context) (*linediff.SimilarityIndex, error) {
+		var mutex sync.Mutex
+		index := new(linediff.SimilarityIndex)
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(workerCount)
+		for _, base := range deleted {
+			group.Go(func() error {
+				file, err := p.store.ReadVersion(ctx, base.path, base.version)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if index.AddText(file.Content); apierror.IsUnreadable(err) || isRemovedFromStore(err) {
+					return nil
+				}
+				return err
+			})
+		}
+		return index, group.Wait()
+	})
+}
+
+// findDeletedContents returns, by hash, those deletedBases that the store has deleted too, without a rename.
 // It omits the empty content, and any that another tracked file has, because a new file with that may be a copy.
 func (p *preflight) findDeletedContents(
 	ctx context.Context, deletedBases map[string]record, renames map[string]client.Entry,
-) (map[client.Hash]bool, error) {
+) (map[client.Hash]fileVersion, error) {
 	paths := slices.DeleteFunc(slices.Sorted(maps.Keys(deletedBases)), func(path string) bool {
 		return renames[path].Version != 0 || p.isDeletionBlocked[path] || !deletedBases[path].isRegular()
 	})
@@ -79,17 +117,17 @@ func (p *preflight) findDeletedContents(
 	if err != nil {
 		return nil, err
 	}
-	isDeleted := map[client.Hash]bool{}
+	deleted := map[client.Hash]fileVersion{}
 	for _, target := range targets {
 		if hash := deletedBases[target.Path].sha256; target.Version == 0 && hash != (client.Hash{}) && hash != sha256.Sum256(nil) {
-			isDeleted[hash] = true
+			deleted[hash] = fileVersion{target.Path, deletedBases[target.Path].version}
 		}
 	}
-	return isDeleted, p.viewState(func(state *transaction) error {
+	return deleted, p.viewState(func(state *transaction) error {
 		return state.records.ForEach(func(path, encoded []byte) error {
 			base, err := decodeRecord(encoded)
-			if isDeleted[base.sha256] && !p.isRemoved[string(path)] {
-				delete(isDeleted, base.sha256)
+			if _, isDeleted := deleted[base.sha256]; isDeleted && !p.isRemoved[string(path)] {
+				delete(deleted, base.sha256)
 			}
 			return err
 		})

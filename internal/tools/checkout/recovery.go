@@ -69,8 +69,7 @@ func (r *syncRun) recoverStagedFiles() error {
 		if err := codec.Decode([]byte(intents[path]), &committed); err != nil {
 			return err
 		}
-		isInstalled := isLogged[formatLogLine(committed.stagedPath)] || isInLoggedDirectory(isLogged, committed.stagedPath)
-		result, err := r.recoverIntent(cursor, path, &committed, isInstalled)
+		result, err := r.recoverIntent(cursor, path, &committed, isLogged)
 		if err != nil {
 			return fmt.Errorf("recover %q: %w", path, err)
 		} else if result != nil {
@@ -81,7 +80,10 @@ func (r *syncRun) recoverStagedFiles() error {
 }
 
 // recoverIntent returns the resulting record and conflict of path, or nil if its base stays.
-func (r *syncRun) recoverIntent(cursor *localfs.Cursor, path string, committed *intent, isLogged bool) (*intent, error) {
+func (r *syncRun) recoverIntent(cursor *localfs.Cursor, path string, committed *intent, logLines map[string]bool) (*intent, error) {
+	line := formatLogLine(committed.stagedPath)
+	isLogged := logLines[line] || isInLoggedDirectory(logLines, committed.stagedPath)
+	wasStaged := logLines[line+stagedLineSuffix] && !logLines[line+discardedLineSuffix]
 	if err := r.recoverExchange(path, committed.stagedPath); err != nil {
 		return nil, err
 	}
@@ -98,6 +100,9 @@ func (r *syncRun) recoverIntent(cursor *localfs.Cursor, path string, committed *
 		return committed, nil
 	}
 	if isStaged && !isLogged {
+		if wasStaged {
+			r.logInstallation(committed.stagedPath + discardedLineSuffix)
+		}
 		// The commit may need the file's space.
 		if err := r.root.Remove(committed.stagedPath); err != nil {
 			return nil, err
@@ -111,6 +116,9 @@ func (r *syncRun) recoverIntent(cursor *localfs.Cursor, path string, committed *
 		return nil, nil
 	case local.fileState == committed.staged:
 		return committed, nil
+	case local.info == nil && wasStaged && !isStaged:
+		// Nothing shows whether the user deleted it from the tree or from the staging directory.
+		return &intent{record: committed.record, conflict: string(ConflictDeletedLocally)}, nil
 	case local.info == nil && !committed.isExchange():
 		return &intent{}, nil // any old file is removed, and the new one is not created
 	case !committed.isExchange() || local.isAbsent() || local.fileState == committed.replaced:
@@ -131,7 +139,11 @@ func (r *syncRun) commitRecoveredRecords(records map[string]record, conflicts ma
 	}
 	err := r.updateState(func(state *transaction) (err error) {
 		for _, path := range paths {
-			err = errors.Join(err, state.replaceRecord(path, new(records[path])), state.markUnaligned(path))
+			former, recordErr := state.getRecord(path)
+			err = errors.Join(err, recordErr, state.setRecord(path, former.fileState, new(records[path])), state.markUnaligned(path))
+			if former.version < records[path].version && conflicts[path] == "" {
+				err = errors.Join(err, state.putReplacedBase(path, &replacedBase{fileState: former.fileState, version: former.version}))
+			}
 			if conflicts[path] != "" {
 				err = errors.Join(err, state.addUnreportedConflict(path, conflicts[path], records[path].version))
 			}

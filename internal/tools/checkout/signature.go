@@ -46,6 +46,10 @@ func (c *Checkout) readFileSystemClock() (uint64, error) {
 	} else if isTracked, err := localfs.TracksMappedWrites(c.root, clockFile); err != nil || !isTracked {
 		return 0, err
 	}
+	return c.touchClockFile()
+}
+
+func (c *Checkout) touchClockFile() (timestamp uint64, _ error) {
 	if err := c.root.WriteFile(clockFile, nil, 0o666); err != nil {
 		return 0, err
 	}

@@ -14,9 +14,6 @@ import (
 // The first sync stages each new file at its own path below one directory, the staged tree.
 // One rename then installs a whole directory. Intents, flushes and recovery are those of any staged file (journal/checkout-cpu.md).
 
-// stagedLineSuffix marks a line of installLog for a file that existed just before the renames. No staged path ends with it.
-const stagedLineSuffix = "/"
-
 // selectStagedTree returns "" if the batch must stage its files separately.
 func (r *syncRun) selectStagedTree() string {
 	if r.GetPosition() != 0 || r.lazy != nil || r.aliases != nil || r.lacksAtomicExchange.Load() {
@@ -53,6 +50,7 @@ func (r *syncRun) installStagedTree(ctx context.Context, staged []*update) error
 			separate = append(separate, u)
 		}
 	}
+	r.logStagedFiles(separate)
 	if err := r.processUpdates(ctx, separate, r.installStagedFile); err != nil {
 		return err
 	}
@@ -75,7 +73,7 @@ func (r *syncRun) installStagedTree(ctx context.Context, staged []*update) error
 func (r *syncRun) renameDirectories(nested []*update) (moved, remaining []*update) {
 	cursor := localfs.NewCursor(r.root)
 	defer cursor.Close()
-	r.logStagedFiles(cursor, nested)
+	r.logStagedFiles(nested)
 	var lastParent, lastInstalled string
 	for _, u := range nested {
 		parent := localfs.GetParentPath(u.target.Path)
@@ -91,17 +89,6 @@ func (r *syncRun) renameDirectories(nested []*update) (moved, remaining []*updat
 		}
 	}
 	return moved, remaining
-}
-
-// logStagedFiles records which files still exist, so that the line of a directory above them shows their installation.
-func (r *syncRun) logStagedFiles(cursor *localfs.Cursor, nested []*update) {
-	lines := make([]string, 0, len(nested))
-	for _, u := range nested {
-		if directory, name, err := cursor.OpenParent(u.replacement.stagedPath); err == nil && localfs.HasPath(directory, name) {
-			lines = append(lines, u.replacement.stagedPath+stagedLineSuffix)
-		}
-	}
-	r.logInstallation(lines...)
 }
 
 // isInLoggedDirectory reports whether the rename of a directory has installed the file at stagedPath.

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 // stageTree stages the content "new" at paths, which are sorted.
@@ -81,13 +79,25 @@ func TestRecoveryOfAStagedDirectory(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeletionBeforeTheLogOfItsDirectoryIsUndone(t *testing.T) {
-	f := newRaceFixture(t)
-	updates := f.stageTree("fresh/deleted", "fresh/kept")
-	require.NoError(t, f.commitIntents(updates))
-	f.logStagedFiles(f.cursor, updates)
-	require.NoError(t, errors.Join(f.root.Rename(f.stagedTree+"/fresh", "fresh"), f.root.Remove("fresh/deleted"), f.recoverStagedFiles()))
-	base, err := f.loadRecord("fresh/deleted")
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, !base.isAbsent(), "the file has a base, so its deletion is an edit", base)
+func TestDeletionBeforeTheLogOfARenameIsAConflict(t *testing.T) {
+	for _, renamed := range []string{"fresh", "top"} {
+		f := newRaceFixture(t)
+		updates := f.stageTree("fresh/deleted", "later/discarded", "later/staged", "top")
+		require.NoError(t, f.commitIntents(updates))
+		f.logStagedFiles(updates)
+		deleted := map[string]string{"fresh": "fresh/deleted", "top": "top"}[renamed]
+		require.NoError(t, errors.Join(f.root.Rename(f.stagedTree+"/"+renamed, renamed), f.root.Remove(deleted)))
+
+		// A first recovery is killed after one file.
+		discarded := updates[1]
+		logLines := map[string]bool{formatLogLine(discarded.replacement.stagedPath) + stagedLineSuffix: true}
+		_, err := f.recoverIntent(f.cursor, discarded.target.Path, &intent{replacement: *discarded.replacement}, logLines)
+		require.NoError(t, errors.Join(err, f.recoverStagedFiles()))
+		conflicts, err := f.listUnreportedConflicts()
+		require.NoError(t, err)
+		require.Equal(t, []Conflict{{deleted, ConflictDeletedLocally}}, conflicts)
+		base, err := f.loadRecord(deleted)
+		require.NoError(t, err)
+		require.False(t, base.isAbsent())
+	}
 }

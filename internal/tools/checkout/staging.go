@@ -29,6 +29,9 @@ const (
 	stagingDirectory = localfs.StateDirectory + "/staging"
 	// installLog has a line for each staged path whose file is in the tree. An absent staged file may also have been deleted.
 	installLog = stagingDirectory + "/installed"
+	// stagedLineSuffix marks a line of installLog for a new file that existed just before the renames,
+	// and discardedLineSuffix one for a file that a recovery has deleted. No staged path ends with either.
+	stagedLineSuffix, discardedLineSuffix = "/", "//"
 )
 
 // replacement is a staged file, and the local file that it is to replace. Either may be absent.
@@ -121,6 +124,7 @@ func (r *syncRun) installStagedFiles(ctx context.Context, updates []*update) err
 	if r.stagedTree != "" {
 		return r.installStagedTree(ctx, staged)
 	}
+	r.logStagedFiles(staged)
 	return r.processUpdates(ctx, staged, r.installStagedFile)
 }
 
@@ -208,6 +212,23 @@ func (r *syncRun) abandonStagedFile(path string, pending *replacement) error {
 		}
 	}
 	return r.displaced.PreserveFile(path, pending.stagedPath, pending.getPreservedName(), reasonWrittenTwice)
+}
+
+// logStagedFiles records which new files still exist. One that is absent afterwards may have been installed.
+func (r *syncRun) logStagedFiles(updates []*update) {
+	cursor := localfs.NewCursor(r.root)
+	defer cursor.Close()
+	var lines []string
+	for _, u := range updates {
+		if !u.replacement.staged.hasContent() || u.replacement.isExchange() {
+			continue
+		} else if directory, name, err := cursor.OpenParent(u.replacement.stagedPath); err == nil && localfs.HasPath(directory, name) {
+			lines = append(lines, u.replacement.stagedPath+stagedLineSuffix)
+		}
+	}
+	if len(lines) > 0 {
+		r.logInstallation(lines...)
+	}
 }
 
 // logInstallation ignores errors, and does not flush: without the line, a recovery compares contents.

@@ -14,7 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/checkout/pendingsave"
 )
 
-const stateFormatVersion = 4
+const stateFormatVersion = 5
 
 // undecodableBase, as a value in unalignedBucket, says that the path's base version does not decode.
 const undecodableBase = "undecodable"
@@ -53,14 +53,19 @@ var (
 	markersBucket = []byte("markers")
 	// storedDirectoriesBucket, in a lazy checkout, is keyed by each stored directory above a local or a claimed path, and a slash.
 	storedDirectoriesBucket = []byte("stored_directories")
+	// replacedBucket holds a replacedBase for each file that a recent sync has replaced or deleted.
+	replacedBucket = []byte("replaced")
 
 	allBuckets = [][]byte{
 		metadataBucket, recordsBucket, unalignedBucket, conflictsBucket, stagedBucket, savingBucket,
 		ancestorRulesBucket, formerRulesBucket, withheldBucket, unreportedBucket, deletionsBucket, newlyIgnoredBucket, markersBucket,
-		removedDirectoriesBucket, storedDirectoriesBucket, renamesBucket,
+		removedDirectoriesBucket, storedDirectoriesBucket, renamesBucket, replacedBucket,
 	}
-	bucketsSinceVersion4 = [][]byte{removedDirectoriesBucket, storedDirectoriesBucket, renamesBucket}
-	metadataKey          = []byte("metadata")
+	// firstVersions has the format version that added each bucket which version 3 lacks.
+	firstVersions = map[string]int{
+		string(removedDirectoriesBucket): 4, string(storedDirectoriesBucket): 4, string(renamesBucket): 4, string(replacedBucket): 5,
+	}
+	metadataKey = []byte("metadata")
 )
 
 var errNoMetadata = errors.New("the checkout was interrupted before it started; run `cutlog checkout` again")
