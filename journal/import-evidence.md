@@ -15,7 +15,7 @@ Git merges from the real ancestry: the last import and the merged exports whose 
 If a side has returned to the base's lines, equal text proves nothing, and the hunk needs one more fact:
 
 - Agents reverted it: the one upstream commit that introduced it has the trailers of an export that had it. The revert must be the agents' own, and not an import's: upstream may be landing the export again.
-- Upstream reverted it: an export had it.
+- Upstream reverted it: an export had it, and the commit that introduced it has that export's trailers or [all of its changes](bugs/upstreams-own-revert-undoes-an-unmerged-export.md).
 
 **`UndoSearch` makes a conflict** of each hunk that gives a side what that side made and undid: an added line, a removal, a path, a mode or a whole file. What an import wrote does not count for the store, so a reland applies.
 A different edit of the same lines counts only if agents exported theirs, because a reviewer may have rewritten it.
@@ -25,7 +25,7 @@ The store's versions are its retained changes. Before those come samples: the tr
 Renames link the paths of a file: git's on both sides, those of single upstream commits, and the files that the store deleted in its last 50,000 operations or since a recent export.
 
 Missing evidence is a conflict of the whole file in four cases: an unsettled export has neither tree nor commit; a recent version is redacted; an earlier release may have exported collected history;
-or the file's version shows that agents rewrote it in collected history without changing it.
+or agents saved it [after versions that cannot be read](bugs/collected-patch-undid-a-revert.md), and either restored it or made an edit that upstream lacks.
 
 ## What was tried
 
@@ -45,7 +45,7 @@ a resolution in git that keeps an earlier text of the agents; and the first upst
 
 The model passed 204 seeds but for two, which showed an advised export that could not be merged and a fault of its own oracle. 304 of 1,240 imports conflicted, and 252 of git's merges: 4.2 points more.
 That run preceded the rule on changes that upstream has had. With it, seeds 6 to 95 had 113 conflicts in 514 imports against git's 96, and lost nothing.
-Seed 8 fails: an interrupted import that is resumed from a shallower clone has less evidence, so the advised command conflicts, and needs `--on-conflict` too. The model imitates a restore by changing an export's history hash.
+Seed 8 failed with [a remedy that conflicted](bugs/resumed-import-conflicted-on-a-saved-file.md). The model imitates a restore by changing an export's history hash.
 
 Dry runs on 4 shared cores, two or three of each:
 
@@ -60,9 +60,21 @@ Dry runs on 4 shared cores, two or three of each:
 Each changed file costs a request for its history. The last case first took 11 s and grew with the square of the change, which each file read again; large changes are now cached.
 The prototype's code was 279 lines shorter than before. This is about 1,170 lines longer (610 in internal/tools/git, and 560 in `filehistory`), with the ownership of paths and the export's fixes: samples, parents, earlier names and bounds are what the prototype lacked.
 
+## The cost of many changed files
+
+The requests for histories were blamed for the 4.8 s above, and that guess was wrong: one scan of the newest changes in their place gained under a tenth.
+A trace showed hundreds of runs of `git ls-tree`, one for each 128 paths of each tree. A lookup of many paths now lists their directories, and a file that neither side can have undone is not read.
+
+Dry runs of 10,000 changed files in 100 directories, three of each in turn, on two cores that other tests were using:
+
+| Importer | Time | Its processor time |
+| --- | --- | --- |
+| Before | 11.6 to 13.3 s | 5.5 to 6.0 s |
+| Directories, and no reads of plain files | 5.3 to 6.9 s | 2.4 to 2.6 s |
+| The same, with the scan | 3.3 to 4.1 s | 1.8 to 1.9 s |
+
+The scan reads at most 16 operations for each changed file. Older history still costs a request for each file.
+
 ## What stays open
 
-No disk holds the fact in these cases, so a revert can still be undone:
-
-- Upstream takes a change that is in no retained tree and no commit of the clone, such as a patch or a settled export. `gc` has removed it, and agents also made another change to that file, or had created it.
-- The same change is more than 10,000 versions or 256 MiB back in its file's history.
+A revert can still be undone by a patch whose change `gc` has removed [without a trace](bugs/collected-patch-undid-a-revert.md).

@@ -8,13 +8,13 @@ Cause: ownership was decided for the topmost directory alone.
 
 Fix: `lineage.FindExportScope` examines each file below such a directory that no other import saved. The export has it if it is older than the other's first file there,
 if this repository had its directory when it was saved, or if it has the content of a file of this repository that the store lacks.
-The export refuses it if the other repository may have merged it, if the history was collected, or if it has only the name of a missing file. The new `--include PATH` or `--skip-unexportable` then decides.
+The export refuses it if the other repository may have merged it, if the history was collected, if this repository had its directory only at its first version, or if it has only the name or half of the lines of a missing file. Similar files are not exported at once, because a licence header can make any two small files similar. The new `--include PATH` or `--skip-unexportable` then decides.
 A branch that lacks an included file gets a commit with the whole tree.
 
 Rejected: treating the whole directory as shared. Agents' later work on the other repository would then be published here.
 
-Cost: an export from a tree with several repositories lists it once more, and reads the blobs of the files that agents deleted. A refused path needs its flag on each export until upstream has merged it.
+Cost: an export from a tree with several repositories lists it once more, and reads the blobs of the files that agents deleted. If there are any, it also reads the agents' files below the other's directories. A refused path needs its flag on each export until upstream has merged it.
 
-Still open: a file that agents moved there, renamed and edited is left out. So is one that they saved again after their repository lost the directory, or that is newer than the other's first import once `gc` has run. The warning names only the directory.
+Still open: a file that preceded the other's directory is left out if it is newer than the other's first import once `gc` has run. So is one that agents saved again after their repository lost the directory, once `gc` has removed that change. The warning names only the directory.
 
 Tests: test/imports/export_scope_test.go.

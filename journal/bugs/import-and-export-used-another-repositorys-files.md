@@ -18,7 +18,10 @@ Cost: in a tree with several repositories, an export reads the other repositorie
 The second version still took the other's lone, edited file in this repository's directory for the agents' own. Once the tree of another repository's import is collected,
 every file that agents saved between it and the next retained tree is uncertain, unless this repository or its newest export has it. So an export refuses more often after `gc`, and `--replace` keeps more.
 
-Still open: a file that agents create in a shared directory stays unowned after one repository has merged it. `--replace` with a commit that shares no history with any import still replaces the whole tree.
+A file that agents created in a shared directory stayed unowned after one repository had merged it, because that import found it equal and saved nothing.
+In a tree with several repositories, an import now saves every file that the source has added, with its stored content. That gives the evidence above without a new record. It costs one more version of each such file.
+
+Still open: such a file goes to every export until it is merged, since nothing says whom agents meant it for. So does one that was merged before the second repository's first import, unless a later import was exact. `--replace` with a commit that shares no history with any import still replaces the whole tree.
 
 Two related bugs:
 

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestExportHasAFileOlderThanAnotherRepositorysDirectory(t *testing.T) {
@@ -22,16 +21,25 @@ func TestExportHasAFileOlderThanAnotherRepositorysDirectory(t *testing.T) {
 }
 
 func TestExportRefusesAnOlderFileThatAnotherRepositoryMayHaveMerged(t *testing.T) {
-	f := campaigntest.StartGitFixture(t, tree{"code": "1"})
-	library := importLibrary(f, tree{"lib/main": "1"})
-	f.SaveFiles("agent", tree{"docs/first": "1", "code": "2"})
-	library.RunCommand(0, "export . --branch night")
-	library.MergeBranch("night")
-	library.CommitEdits(tree{"docs/second": "1"})
-	library.RunCommand(0, "import .")
-	require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  docs/first\n")
-	requireExportedPaths(f, "night", " --skip-unexportable", "code")
-	requireExportedPaths(f, "new", " --include docs", "code\ndocs/first")
+	for name, take := range map[string]func(*gitFixture, string){
+		"merged": (*gitFixture).MergeBranch, "pending": func(*gitFixture, string) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := campaigntest.StartGitFixture(t, tree{"code": "1"})
+			library := importLibrary(f, tree{"lib/main": "1"})
+			f.SaveFiles("agent", tree{"docs/first": "1", "code": "2"})
+			library.RunCommand(0, "export . --branch night")
+			take(library, "night")
+			library.CommitEdits(tree{"docs/second": "1"})
+			if library.RunCommand(0, "import ."); name == "merged" {
+				requireExportedPaths(f, "night", "", "code")
+				return
+			}
+			require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  docs/first\n")
+			requireExportedPaths(f, "night", " --skip-unexportable", "code")
+			requireExportedPaths(f, "new", " --include docs", "code\ndocs/first")
+		})
+	}
 }
 
 func TestExportHasAFileMovedIntoAnotherRepositorysDirectory(t *testing.T) {
@@ -51,6 +59,11 @@ func TestExportHasAFileOfASharedDirectoryThatUpstreamEmptied(t *testing.T) {
 	f.CommitEdits(tree{"src": absent})
 	f.RunCommand(0, "import .")
 	requireExportedPaths(f, "night", "", "src/new")
+	f.SaveFiles("agent", tree{"src/new": "3", "src/later": "3"})
+	require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  src/new\nrepeat")
+	requireExportedPaths(f, "night", " --include src", "src/new")
+	f.CollectHistory()
+	requireExportedPaths(f, "new", " --include src/new --skip-unexportable", "src/new")
 }
 
 func TestExportIncludesFilesWhoseOwnerWasCollected(t *testing.T) {
@@ -64,14 +77,13 @@ func TestExportIncludesFilesWhoseOwnerWasCollected(t *testing.T) {
 	requireExportedPaths(f, "night", " --include NOTES --include lib", "NOTES\napp/main\nlib/notes")
 }
 
-func TestKnownIssueExportOmitsAFileMovedRenamedAndEdited(t *testing.T) {
+func TestExportRefusesAFileMovedRenamedAndEdited(t *testing.T) {
 	text := campaigntest.GenerateLines("line", 20)
 	f := campaigntest.StartGitFixture(t, tree{"code": "1", "old/moved": text})
 	importLibrary(f, tree{"lib/main": "1"})
-	f.SaveFiles("agent", tree{"old/moved": absent, "lib/renamed": text + "edited\n"})
-	f.RunCommand(0, "export . --branch night")
-	paths := f.RunGit("ls-tree", "-r", "--name-only", "night")
-	knownissue.ExpectFailure(t, paths == "code\nlib/renamed", "the export has the moved file", paths)
+	f.SaveFiles("agent", tree{"old/moved": absent, "lib/renamed": text + "edited\n", "lib/new": "unrelated\n"})
+	require.Contains(t, f.RunCommand(1, "export . --branch night"), ":\n  lib/renamed\nrepeat")
+	requireExportedPaths(f, "night", " --include lib", "lib/renamed")
 }
 
 func TestCollectionKeepsAnotherRepositorysLoneFileApart(t *testing.T) {

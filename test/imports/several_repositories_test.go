@@ -7,7 +7,6 @@ import (
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
 	"github.com/civet-labs/cutlog/internal/testutil/gittest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func importLibrary(f *gitFixture, files tree) *gitFixture {
@@ -124,16 +123,25 @@ func TestReplaceAfterAForcePushKeepsAnotherRepository(t *testing.T) {
 	f.RequireTreeAfterImport("", tree{"app/main": "1", "secret/key": "1", "lib/main": "2", "lib/new": "3"})
 }
 
-func TestKnownIssueExportHasAnAgentsRootFileThatAnotherRepositoryMerged(t *testing.T) {
-	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
-	library := importLibrary(f, tree{"lib/main": "1"})
-	f.SaveFiles("agent", tree{"notes": "2"})
-	library.RunCommand(0, "export . --branch night")
-	library.MergeBranch("night")
-	library.RunCommand(0, "import .")
-	f.RunCommand(0, "export . --branch night")
-	paths := f.RunGit("diff", "--name-only", "main", "night")
-	knownissue.ExpectFailure(t, paths == "", "the export omits the library's file", paths)
+func TestExportOmitsAgentsFilesThatAnotherRepositoryMerged(t *testing.T) {
+	for name, take := range map[string]func(*gitFixture, string){
+		"merge": (*gitFixture).MergeBranch, "squash": (*gitFixture).SquashWithoutTrailers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+			library := importLibrary(f, tree{"lib/main": "1"})
+			f.SaveFiles("agent", tree{"notes": "notes", "docs/edited": "1", "deleted": "deleted"})
+			library.RunCommand(0, "export . --branch night")
+			take(library, "night")
+			f.SaveFiles("agent", tree{"docs/edited": "2"})
+			library.RequireTreeAfterImport("", f.ReadStore())
+			f.SaveFiles("agent", tree{"app/main": "2", "deleted": absent})
+			requireExportedPaths(f, "night", "", "app/main")
+			requireExportedPaths(library, "next", "", "deleted\ndocs/edited")
+			f.CollectHistory()
+			requireExportedPaths(f, "collected", "", "app/main")
+		})
+	}
 }
 
 func TestExportRefusesACollectedDirectoryInsideASharedOne(t *testing.T) {

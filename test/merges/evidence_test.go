@@ -8,7 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
-	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
+	"github.com/civet-labs/cutlog/internal/testutil/importtest"
+	"github.com/civet-labs/cutlog/internal/tools/git/gitimport"
 )
 
 func TestImportTakesUpstreamsRelandOfARevertedSquash(t *testing.T) {
@@ -93,15 +94,39 @@ func TestMergedExportOfAnotherHistoryIsUpstreamsWork(t *testing.T) {
 	f.RequireTreeAfterImport("", tree{"a": "lost", "b": "2"})
 }
 
-func TestKnownIssueCollectedPatchUndoesARevertInAFileWithOtherEdits(t *testing.T) {
+func TestPatchOfACollectedVersionIsAConflict(t *testing.T) {
 	text := campaigntest.GenerateLines("line", 20)
-	f := campaigntest.StartGitFixture(t, tree{"a": text})
-	f.SaveFiles("agent", tree{"a": text + "bad\n"})
-	f.SaveFiles("agent", tree{"a": "good\n" + text})
+	good, bad, upstream := "good\n"+text, text+"bad\n", "good\n"+text+"upstream\n"
+	f := campaigntest.StartGitFixture(t, tree{"edited": text, "later": text, "once": text, "taken": text})
+	f.SaveFiles("agent", tree{"edited": bad, "later": bad, "once": good})
+	f.SaveFiles("agent", tree{"edited": good, "later": text, "taken": good})
+	f.CommitEdits(tree{"taken": good})
+	f.RunCommand(0, "import .")
+	f.SaveFiles("agent", tree{"other": "1"})
 	f.CollectHistory()
-	f.CommitEdits(tree{"a": text + "bad\n"})
-	output, _ := f.RunShell("cutlog import .")
-	knownissue.ExpectFailure(t, !strings.Contains(f.ReadStore()["a"], "bad"), "the import keeps the revert, or conflicts", output)
+	f.SaveFiles("agent", tree{"later": good})
+	f.CommitEdits(tree{"edited": bad, "later": bad, "once": text + "upstream\n", "taken": upstream})
+	f.RequireConflicts("edited", "later")
+	f.RequireTreeAfterImport("--on-conflict store", tree{"edited": good, "later": good, "once": upstream, "taken": upstream, "other": "1"})
+}
+
+// Enough files change that one scan of the history replaces the requests for each.
+func TestImportOfManyFilesFindsAnUndoneChange(t *testing.T) {
+	base, patched, filler := tree{}, tree{}, tree{}
+	for index := range 40 {
+		base[fmt.Sprint(index)], patched[fmt.Sprint(index)] = fmt.Sprintln("base", index), fmt.Sprintln("patch", index)
+	}
+	for index := range 700 {
+		filler[fmt.Sprint("filler/", index)] = "1"
+	}
+	f := campaigntest.StartGitFixture(t, base)
+	for _, edits := range []tree{
+		{"1": patched["1"], "2": patched["2"]}, {"1": base["1"]}, filler, {"2": base["2"], "3": patched["3"]}, {"3": base["3"]},
+	} {
+		f.SaveFiles("agent", edits)
+	}
+	f.CommitEdits(patched)
+	f.RequireConflicts("1", "2", "3")
 }
 
 func TestWholeSquashConflictsWithNoLaterEditOrRename(t *testing.T) {
@@ -154,4 +179,17 @@ func TestImportKeepsACollectedRevertOfARebasedExport(t *testing.T) {
 	f.SaveFiles("agent", tree{"first": absent, "second": absent})
 	f.CollectHistory()
 	f.RequireTreeAfterImport("", tree{"README": "text\n", "third": "third\n", "upstream": "1\n"})
+}
+
+func TestImportIsResumedFromACloneWithLessEvidence(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"a": "1\n"})
+	for _, content := range []string{"created\n", absent} {
+		f.SaveFiles("agent", tree{"file": content})
+		f.CommitEdits(tree{"file": content})
+		f.RunCommand(0, "import .")
+	}
+	f.CommitEdits(tree{"file": "created\n"})
+	require.Error(t, importtest.InterruptImport(f.Fixture, gitimport.Options{Source: f.Repository}))
+	f.Repository = f.CreateClone("--depth=2")
+	f.RequireTreeAfterImport("", tree{"a": "1\n", "file": "created\n"})
 }

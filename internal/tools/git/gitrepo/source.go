@@ -1,9 +1,11 @@
 package gitrepo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -83,14 +85,19 @@ func (s Tree) listEntries(ctx context.Context, arguments ...string) iter.Seq2[Fi
 // FindFiles returns the files at paths, without their sizes.
 func (s Tree) FindFiles(ctx context.Context, paths []string) (map[string]File, error) {
 	files := map[string]File{}
-	isRequested := map[string]bool{}
+	isRequested, isQueried := map[string]bool{}, map[string]bool{}
 	for _, path := range paths {
 		isRequested[path] = true
+		// Beyond one command, a listing of each directory needs fewer.
+		if end := strings.LastIndexByte(path, '/'); len(paths) > maxPathArguments {
+			path = cmp.Or(path[:end+1], ".")
+		}
+		isQueried[path] = true
 	}
 	commands := [][]string{{"-r", s.ID}}
-	if len(paths) <= maxPathQueries*maxPathArguments {
+	if len(isQueried) <= maxPathQueries*maxPathArguments {
 		commands = nil
-		for chunk := range slices.Chunk(paths, maxPathArguments) {
+		for chunk := range slices.Chunk(slices.Sorted(maps.Keys(isQueried)), maxPathArguments) {
 			commands = append(commands, append([]string{s.ID, "--"}, chunk...))
 		}
 	}

@@ -1,10 +1,15 @@
 package gitrepo
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/civet-labs/cutlog/internal/testutil/gittest"
 )
 
 func FuzzParseTreeLine(f *testing.F) {
@@ -17,4 +22,23 @@ func FuzzParseTreeLine(f *testing.F) {
 			require.True(t, strings.HasSuffix(line, file.Path))
 		}
 	})
+}
+
+func TestFindFilesByPathAndByDirectory(t *testing.T) {
+	directory, expected := gittest.InitRepository(t), []string{"!first", "a/b/c/deep", "a/file", "root", "z*/file"}
+	for _, path := range append([]string{"other", "a/other", "a/b/other", "zz/file"}, expected...) {
+		gittest.WriteFile(t, directory, path, "content")
+	}
+	gittest.RunGit(t, directory, "add", "--all")
+	repository, err := Open(directory)
+	require.NoError(t, err)
+	tree, paths := Tree{repository, gittest.RunGit(t, directory, "write-tree")}, append([]string{"a", "a/b", "root/below"}, expected...)
+	for _, absentCount := range []int{0, 2 * maxPathArguments} {
+		for index := range absentCount {
+			paths = append(paths, fmt.Sprintf("a/absent%d/file", index))
+		}
+		files, err := tree.FindFiles(t.Context(), paths)
+		require.NoError(t, err)
+		require.Equal(t, expected, slices.Sorted(maps.Keys(files)))
+	}
 }

@@ -1,6 +1,7 @@
 package lineage
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/civet-labs/cutlog/client"
+	"github.com/civet-labs/cutlog/internal/model/linediff"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/tools/git/gitrepo"
 )
@@ -125,6 +127,10 @@ func (s *scopeSearch) addEarlierFiles(ctx context.Context, candidates []client.E
 			s.isIncluded[entry.Path] = !slices.ContainsFunc(s.foreignExports, func(position uint64) bool { return position <= start })
 		} else if wasShared || !hasHistory && entry.Version <= firstStart {
 			s.isIncluded[entry.Path] = hasHistory
+		} else if wasShared, err := s.wasSharedAtFirst(ctx, entry); err != nil {
+			return err
+		} else if wasShared {
+			s.isIncluded[entry.Path] = false
 		}
 	}
 	return nil
@@ -147,7 +153,27 @@ func (s *scopeSearch) wasShared(ctx context.Context, entry client.Entry) (bool, 
 	return s.hasDirectory[revision], nil
 }
 
-// addMovedFiles adds the candidates with the content of an own file that the store lacks. One with only its name may be moved and edited.
+// wasSharedAtFirst is wasShared for the oldest version of the path that the history shows.
+func (s *scopeSearch) wasSharedAtFirst(ctx context.Context, entry client.Entry) (bool, error) {
+	filter := client.HistoryFilter{From: s.retention.Oldest, To: entry.Version, Path: entry.Path, Limit: 1}
+	if len(s.ownImports.Imports) < 2 || filter.From > filter.To {
+		return false, nil
+	}
+	for published, err := range s.store.ListHistory(ctx, filter) {
+		if err != nil {
+			return false, err
+		}
+		for _, operation := range published.Operations {
+			if operation.Path == entry.Path {
+				entry.Version = cmp.Or(operation.BaseVersion, published.Position)
+			}
+		}
+	}
+	return s.wasShared(ctx, entry)
+}
+
+// addMovedFiles adds the candidates with the content of an own file that the store lacks.
+// One with its name or with half of its lines may be moved and edited.
 func (s *scopeSearch) addMovedFiles(ctx context.Context, candidates []client.Entry, isStored map[string]bool) error {
 	var missing []gitrepo.File
 	hasName, hasContent := map[string]bool{}, map[[sha256.Size]byte]bool{}
@@ -163,11 +189,23 @@ func (s *scopeSearch) addMovedFiles(ctx context.Context, candidates []client.Ent
 		return err
 	}
 	defer reader.Close()
-	err = reader.ReadContents(missing, func(_ int, content []byte) { hasContent[sha256.Sum256(content)] = len(content) > 0 })
-	for _, entry := range candidates {
-		if hasContent[entry.SHA256] || hasName[path.Base(entry.Path)] {
-			s.isIncluded[entry.Path] = s.isIncluded[entry.Path] || hasContent[entry.SHA256]
+	var index linediff.SimilarityIndex
+	err = reader.ReadContents(missing, func(_ int, content []byte) {
+		hasContent[sha256.Sum256(content)] = len(content) > 0
+		index.AddText(content)
+	})
+	if err != nil || len(missing) == 0 {
+		return err
+	}
+	addFile := func(entry client.Entry, _ error) {
+		s.isIncluded[entry.Path] = s.isIncluded[entry.Path] || hasContent[entry.SHA256]
+	}
+	for file, err := range s.store.ReadDecodableEntries(ctx, slices.Values(candidates), addFile) {
+		if err != nil {
+			return err
+		} else if hasContent[file.SHA256] || hasName[path.Base(file.Path)] || index.HasSimilarText(file.Content) {
+			addFile(file.Entry, nil)
 		}
 	}
-	return err
+	return nil
 }

@@ -73,6 +73,7 @@ type ownershipSearch struct {
 	starts map[string]uint64
 	// editedFiles are uncertain only because agents saved them after an import whose tree was collected.
 	editedFiles map[string]bool
+	retention   client.Retention
 }
 
 // FindForeignPaths takes the result of ListForeignImports, and the files of the own repository.
@@ -86,7 +87,9 @@ func (l Lineage) FindForeignPaths(
 func (l Lineage) searchOwnership(
 	ctx context.Context, store *client.Client, foreign []protocol.ImportRecord, own gitrepo.Tree,
 ) (ownershipSearch, error) {
-	search := ownershipSearch{l, store, map[string]bool{}, ForeignPaths{}, map[string]bool{}, map[string]uint64{}, map[string]bool{}}
+	search := ownershipSearch{
+		l, store, map[string]bool{}, ForeignPaths{}, map[string]bool{}, map[string]uint64{}, map[string]bool{}, client.Retention{},
+	}
 	if len(foreign) == 0 {
 		return search, nil
 	}
@@ -98,6 +101,7 @@ func (l Lineage) searchOwnership(
 	}
 	retention, err := store.GetRetention(ctx)
 	isSearched := map[uint64]bool{}
+	search.retention = retention
 	for _, record := range foreign {
 		position := retention.FindTree(record.Position)
 		if start := l.findStart(record); err == nil && start > 0 && retention.CheckChange(start+1) == nil {

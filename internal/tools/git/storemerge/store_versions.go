@@ -26,6 +26,9 @@ const (
 // minCachedOperations is the size from which a change is not read again for another file.
 const minCachedOperations = 32
 
+// scannedOperationsPerFile is how many operations of a scan cost about as much as a request for one file's history.
+const scannedOperationsPerFile = 16
+
 // step is a version whose content is not read yet. It is entry in the store, or blob in git. If both are zero, the file is absent.
 type step struct {
 	filehistory.Version
@@ -78,6 +81,7 @@ func (b *Bases) loadSamples(ctx context.Context) (samples []sample, unknown []ex
 // versionLister lists the store's versions of some files. It is safe for concurrent use.
 type versionLister struct {
 	*evidence
+	recentEdits
 	paths map[string]bool
 	// lookups caches lookUp by sample.
 	lookups sync.Map
@@ -127,6 +131,49 @@ type pathEdit struct {
 	previous uint64
 }
 
+// recentEdits has every edit of some paths after scanFloor, newest first.
+type recentEdits struct {
+	scannedEdits map[string][]step
+	scanFloor    uint64
+}
+
+// scanRecentEdits reads the newest changes once for all of files, for as long as that is cheaper than a request for each.
+func (e *evidence) scanRecentEdits(ctx context.Context, files []*mergedFile) (recentEdits, error) {
+	recent := recentEdits{map[string][]step{}, e.snapshot.Position()}
+	for _, file := range files {
+		for _, path := range file.paths {
+			recent.scannedEdits[path] = nil
+		}
+	}
+	filter := client.HistoryFilter{From: max(e.retention.Oldest, 1), To: recent.scanFloor, NewestFirst: true}
+	if len(files) < minCachedOperations || filter.From > filter.To {
+		return recent, nil
+	}
+	budget := scannedOperationsPerFile * len(files)
+	for published, err := range e.merger.store.ListHistory(ctx, filter) {
+		if err != nil {
+			return recent, err
+		} else if budget -= len(published.Operations); budget < 0 {
+			return recent, nil
+		}
+		isAuthored := !e.lineage.IsImported(published)
+		for _, operation := range pathedit.ListEdits(published) {
+			if edits, isListed := recent.scannedEdits[operation.Path]; isListed {
+				recent.scannedEdits[operation.Path] = append(edits, newEditStep(published, operation, isAuthored))
+			}
+		}
+		recent.scanFloor = published.Position - 1
+		e.merger.markProgress()
+	}
+	recent.scanFloor = filter.From - 1
+	return recent, nil
+}
+
+func newEditStep(published *client.PublishedChange, operation client.PublishedOperation, isAuthored bool) step {
+	version := filehistory.Version{Position: published.Position, IsAuthored: isAuthored}
+	return step{Version: version, entry: pathedit.GetResult(published, operation)}
+}
+
 // parseEdits returns the edit of path in published, if there is one. It caches those of the other paths,
 // so that a large change is read once, and not once for each of its files.
 func (l *versionLister) parseEdits(published *client.PublishedChange, path string) (edits []pathEdit) {
@@ -134,12 +181,11 @@ func (l *versionLister) parseEdits(published *client.PublishedChange, path strin
 	l.editsMutex.Lock()
 	defer l.editsMutex.Unlock()
 	for _, operation := range operations {
-		edit := pathEdit{step{entry: pathedit.GetResult(published, operation)}, 0}
-		edit.Position = published.Position
+		edit := pathEdit{newEditStep(published, operation, isAuthored), 0}
 		if operation.BaseSequence == 0 {
 			edit.previous = operation.BaseVersion
 		}
-		if edit.IsAuthored = isAuthored; operation.Path == path {
+		if operation.Path == path {
 			edits = append(edits, edit)
 		} else if l.paths[operation.Path] && len(published.Operations) >= minCachedOperations && !l.isCached[published.Position] {
 			l.cachedEdits[operation.Path] = append(l.cachedEdits[operation.Path], edit)
@@ -167,7 +213,12 @@ func (l *versionLister) findCachedEdit(path string, floor, last uint64) (found p
 // streamEdits yields the edits of path in (floor, last], newest first.
 func (l *versionLister) streamEdits(ctx context.Context, path string, floor, last uint64) iter.Seq2[pathEdit, error] {
 	return func(yield func(pathEdit, error) bool) {
-		for last > floor {
+		for _, edit := range l.scannedEdits[path] {
+			if edit.Position > floor && !yield(pathEdit{step: edit}, nil) {
+				return
+			}
+		}
+		for last = min(last, l.scanFloor); last > floor; {
 			cached := l.findCachedEdit(path, floor, last)
 			if filter := (client.HistoryFilter{From: cached.Position + 1, To: last, Path: path, NewestFirst: true}); filter.From <= last {
 				for published, err := range l.merger.store.ListHistory(ctx, filter) {
@@ -283,19 +334,22 @@ func (l *versionLister) insertParents(ctx context.Context, steps []step, firstSa
 	return extended, nil
 }
 
-// isRewrittenWithoutChange reports whether agents saved the file at path during the collected history, and left it as an import had.
-// They have then undone a change, and no version in steps shows which.
-func (l *versionLister) isRewrittenWithoutChange(ctx context.Context, stored gitrepo.File, steps []step) (bool, error) {
-	position := steps[0].entry.Version
+// findGap returns the version at file.floor, if agents saved it and no sample shows the one before.
+// before is the file of the preceding import, unless a sample lies between the two.
+func (l *versionLister) findGap(ctx context.Context, file *mergedFile) (after *step, before gitrepo.File, _ error) {
+	oldest := file.storeSteps[slices.IndexFunc(file.storeSteps, func(listed step) bool { return listed.Position <= file.floor })]
+	position := oldest.entry.Version
 	parent := l.findImportAt(position - 1)
 	isImport := func(attempt lineage.Attempt) bool { return attempt.Commit != "" && attempt.ContainsChange(position) }
-	isLater := func(older step) bool {
+	if position <= parent.position+1 || slices.ContainsFunc(l.lineage.Attempts, isImport) ||
+		slices.ContainsFunc(l.samples, func(tree sample) bool { return tree.position+1 == position }) {
+		return nil, before, nil
+	}
+	if parent.commit == "" || slices.ContainsFunc(file.storeSteps, func(older step) bool {
 		return !older.IsParent && older.Position > parent.position && older.Position < position
+	}) {
+		return &oldest, before, nil
 	}
-	if position == 0 || position > l.retention.Oldest || parent.commit == "" ||
-		slices.ContainsFunc(l.lineage.Attempts, isImport) || slices.ContainsFunc(steps, isLater) {
-		return false, nil
-	}
-	imported, err := l.lookUp(ctx, sample{position: parent.position, commit: parent.commit}, []string{stored.Path})
-	return imported.blob.Mode == stored.Mode && imported.blob.ObjectID == stored.ObjectID, err
+	imported, err := l.lookUp(ctx, sample{position: parent.position, commit: parent.commit}, []string{oldest.entry.Path})
+	return &oldest, imported.blob, err
 }
