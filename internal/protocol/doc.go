@@ -19,6 +19,7 @@
 //
 //   - ReportTails: max(T / 2, 0.4 ms × L / M). A save causes 6 tails, and 3 headers to the primary aggregator.
 //   - ReportDurable: max(min(T / 2, 1 ms), 0.4 ms × M). A save causes 2 tails and 1 header for each resolver.
+//     A report also waits up to 3 ms for the aggregator's other busy shards.
 //   - Cuts and Feed: T. There is one RequestCut for each report with a new header.
 //
 // A log server that relays appends sends each peer one or two RelayBatch for each flush.

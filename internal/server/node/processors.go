@@ -21,8 +21,8 @@ const (
 	// A node is never quiet while a goroutine waits for maxQuietDelay, as behind a long computation or a read from the disk.
 	maxQuietDelay = 8 * time.Millisecond
 	// A blocking system call holds its processor until the runtime's monitor thread next wakes, which can take 10 ms. So a quiet
-	// node has a second processor until quietSampleCount successive samples have spent less than maxFlushShare in flushes.
-	maxFlushShare = 0.05
+	// node has a second processor while flushes take over maxFlushShare of the time, as a moving average with flushSampleWeight.
+	maxFlushShare, flushSampleWeight = 0.05, 0.125
 )
 
 // baseProcessorCounts has the roles whose work is short steps. With a processor for each core, every step
@@ -40,8 +40,7 @@ type processorTuner struct {
 	count, base, limit int
 	role               cluster.Role
 	quietCount         int
-	// flushHoldCount is the number of samples for which a quiet node retains its second processor.
-	flushHoldCount int
+	flushShare         float64
 }
 
 func newProcessorTuner(role cluster.Role, limit int) *processorTuner {
@@ -62,13 +61,13 @@ func (t *processorTuner) addSample(usedCores, flushShare float64, delay time.Dur
 	if t.quietCount++; t.role == cluster.Gateway || usedCores > maxCores || delay >= maxQuietDelay {
 		t.quietCount = 0
 	}
-	if t.flushHoldCount = max(t.flushHoldCount-1, 0); flushShare >= maxFlushShare {
-		t.flushHoldCount = quietSampleCount
-	}
-	if t.isQuiet() {
-		t.count = 1 + min(t.flushHoldCount, 1)
-	} else {
+	switch t.flushShare += flushSampleWeight * (flushShare - t.flushShare); {
+	case !t.isQuiet():
 		t.count = min(max(selectProcessorCount(t.count, usedCores), t.base), t.limit)
+	case t.flushShare > maxFlushShare:
+		t.count = 2
+	default:
+		t.count = 1
 	}
 }
 

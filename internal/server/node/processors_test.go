@@ -37,6 +37,8 @@ func TestOnlyAQuietNodeRunsOnOneProcessor(t *testing.T) {
 			}
 			tuner.addSample(0.6, 0, 0)
 			require.Equal(t, 1, tuner.count)
+			tuner.addSample(0.1, 0.16, 0)
+			require.Equal(t, 1, tuner.count, "one flush")
 			endQuiet()
 		}
 		require.Equal(t, base, tuner.count)
