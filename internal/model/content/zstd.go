@@ -10,13 +10,20 @@ import (
 // The zstd decoder uses its faster copy loops only while a whole block and decoderSlackBytes fit in the buffer.
 const decoderSlackBytes, maxZstdBlockBytes = 16, 128 << 10
 
+// From minDefaultLevelBytes on, the default level saves 6% of the bytes of every read. For a
+// smaller file its cold tables of 1.25 MiB would double the time (journal/agent-machine-cpu.md).
+const minDefaultLevelBytes = 64 << 10
+
+var fastestEncoderPool, defaultEncoderPool = newEncoderPool(zstd.SpeedFastest), newEncoderPool(zstd.SpeedDefault)
+
 // Frames are single-segment, so that each declares its size. They carry no
-// checksum, because readers verify SHA-256. The default level saves 6% of the bytes
-// of every read, for 10 to 40% more time than the fastest (journal/agent-machine-cpu.md).
-var encoderPool = sync.Pool{New: func() any {
-	return mustConstruct(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1),
-		zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20)))
-}}
+// checksum, because readers verify SHA-256.
+func newEncoderPool(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		return mustConstruct(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
+			zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20)))
+	}}
+}
 
 var decoderPool = sync.Pool{New: func() any {
 	return mustConstruct(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
@@ -31,8 +38,12 @@ func mustConstruct[T any](value T, err error) T {
 }
 
 func appendZstd(output, data []byte) []byte {
-	encoder := encoderPool.Get().(*zstd.Encoder)
-	defer encoderPool.Put(encoder)
+	pool := fastestEncoderPool
+	if len(data) >= minDefaultLevelBytes {
+		pool = defaultEncoderPool
+	}
+	encoder := pool.Get().(*zstd.Encoder)
+	defer pool.Put(encoder)
 	return encoder.EncodeAll(data, output)
 }
 
