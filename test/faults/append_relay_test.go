@@ -14,7 +14,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/testcluster"
 )
 
-// Log servers relay appends only from about 750 saves a second, which the other tests' loads do not reach.
+// Log servers relay appends only from about 900 saves a second, which the other tests' loads do not reach.
 const relayedRate = 1200
 
 var relayedCountPattern = regexp.MustCompile(`(?m)^cutlog_logserver_relayed_records_total .*`)

@@ -6,7 +6,8 @@ var relayMutations = []mutation{
 	{"a relay acknowledges for a peer", replicaRelayFile, "s.route.tails[index] = max(s.route.tails[index], signed.Tail)",
 		`s.route.collected = append(s.route.collected, protocol.RelayedTail{Replica: s.Replicas[(index+1)%3].Node, SignedTail: signed})
 		s.route.tails[index], s.route.tails[(index+1)%3] = signed.Tail, signed.Tail`},
-	{"a query leaves the acknowledgements to the relay", "server/logserver/replica/lookup.go", "r.acknowledger.setRoute(s, 0, 0)", ""},
+	{"a query leaves the acknowledgements to the relay", "server/logserver/replica/lookup.go",
+		"r.acknowledger.setRoute(s, 0, s.route.sequence)", ""},
 }
 
 // relayLoadMutations must fail a test of append_relay_test.go.

@@ -52,10 +52,12 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 		r.acknowledger.sendRefusal(from, message.Segment, reason, detail)
 		return
 	}
-	s.writer, s.usedBy, r.batcher.hasReadAppend = from, from, true
+	s.writer, s.usedBy = from, from
 	var relay cluster.NodeID
-	if message.IsRelayed && message.GetPayloadSize() <= protocol.MaxRelayedRecordBytes {
-		relay = r.Self
+	if message.GetPayloadSize() <= protocol.MaxRelayedRecordBytes {
+		if r.batcher.hasReadAppend = true; message.IsRelayed {
+			relay = r.Self
+		}
 	}
 	r.acknowledger.setRoute(s, relay, message.Record.Sequence)
 	if r.admitRecord(now, s, from, &message.Record, validation) && relay != 0 {
@@ -65,7 +67,7 @@ func (r *Replica) handleAppend(now time.Duration, from protocol.Address, message
 
 // admitRecord reports whether it has accepted a record that s lacked. A refusal goes to writer, unless that is 0.
 func (r *Replica) admitRecord(now time.Duration, s *segment, writer protocol.Address, record *protocol.Record, validation Validation) bool {
-	r.batcher.countRecord(s)
+	r.batcher.countRecord(s, record.GetPayloadSize())
 	s.usedAt = now
 	detail, validationError := "", validation.err
 	if validationError == nil && record.Sequence < s.First {

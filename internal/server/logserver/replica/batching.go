@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/round"
+	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/server/logserver/logstore"
 )
 
@@ -26,15 +27,19 @@ type batcher struct {
 	// recordCount and writerCount count since sampledAt.
 	recordCount, writerCount int
 	sampledAt                time.Duration
-	// readCount counts, since sampledAt, the steps with a writer's append, here or at a peer that relayed it.
-	readCount int
+	// readCount counts, since sampledAt, the steps with an append that a relay could carry, here or at a peer that relayed it.
+	// relayableBytes is the payload of those appends.
+	readCount, relayableBytes int
 	// hasReadAppend means that the current step is one of those.
 	hasReadAppend bool
 	offersRelay   bool
 }
 
 // countRecord precedes the update of s.usedAt.
-func (b *batcher) countRecord(s *segment) {
+func (b *batcher) countRecord(s *segment, payloadSize int) {
+	if payloadSize <= protocol.MaxRelayedRecordBytes {
+		b.relayableBytes += payloadSize
+	}
 	if b.recordCount++; s.usedAt <= b.sampledAt {
 		b.writerCount++
 	}
@@ -55,9 +60,10 @@ func (b *batcher) sampleLoad(now time.Duration) {
 	if b.offersRelay {
 		minReadCount = stopRelayReadCount
 	}
+	netReadCount := b.readCount - b.relayableBytes/protocol.MaxRelayedRecordBytes
 	// A relay's hop needs the time that a record would wait for its flush anyway.
-	b.offersRelay = b.interval > round.AppendLead && time.Duration(b.readCount)*b.interval >= time.Duration(minReadCount)*elapsed
-	b.recordCount, b.writerCount, b.readCount, b.sampledAt = 0, 0, 0, now
+	b.offersRelay = b.interval > round.AppendLead && time.Duration(netReadCount)*b.interval >= time.Duration(minReadCount)*elapsed
+	b.recordCount, b.writerCount, b.readCount, b.relayableBytes, b.sampledAt = 0, 0, 0, 0, now
 }
 
 func (b *batcher) releaseBatch(now time.Duration) {

@@ -15,7 +15,8 @@ import (
 // directly about a late record, and a replica pulls a durable one that it lacks (journal/append-relay.md).
 const (
 	// A server offers to relay from startRelayReadCount reads of appends in a flush interval, and until they fall below
-	// stopRelayReadCount. With fewer, the batches would cost more packets than they save.
+	// stopRelayReadCount. With fewer, the batches would cost more packets than they save. Forwarding
+	// protocol.MaxRelayedRecordBytes cancels the gain of one read, so a few clients that fill their packets send directly.
 	startRelayReadCount, stopRelayReadCount = 6, 4
 	// maxRelayBatchBytes keeps a batch off the transport's bulk connection.
 	maxRelayBatchBytes = 128 << 10
@@ -27,7 +28,7 @@ const (
 type route struct {
 	// relay is 0 for the writer's own connection. It may be this server.
 	relay cluster.NodeID
-	// sequence is the highest of any append. Only a higher one selects a relay, so a delayed batch diverts nothing.
+	// sequence is the highest of any append. That append selects the route, so the replicas agree in whichever order appends arrive.
 	sequence uint64
 
 	// collected has the acknowledgements that this server has not yet passed to the writer, in the order of their arrival.
@@ -37,10 +38,10 @@ type route struct {
 	quorumTail uint64
 }
 
-// setRoute follows an append or query of sequence that came through relay, or directly if that is 0.
+// setRoute follows an append of sequence that came through relay, or directly if that is 0. A query has the route's own sequence.
 func (a *acknowledger) setRoute(s *segment, relay cluster.NodeID, sequence uint64) {
-	if relay == 0 || sequence > s.route.sequence {
-		s.route.relay, s.route.sequence = relay, max(s.route.sequence, sequence)
+	if sequence > s.route.sequence || sequence == s.route.sequence && relay == 0 {
+		s.route.relay, s.route.sequence = relay, sequence
 		a.passCollectedIfDue(s)
 	}
 }

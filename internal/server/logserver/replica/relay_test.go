@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/model/round"
 	"github.com/civet-labs/cutlog/internal/protocol"
 )
 
@@ -76,6 +77,55 @@ func TestDelayedRelayBatchDoesNotDivertAcknowledgements(t *testing.T) {
 	shard.deliverMessages()
 	b.flush()
 	shard.requireAcknowledgement(makeTail(segment, 2))
+}
+
+func TestDelayedDirectAppendDoesNotDivertAcknowledgements(t *testing.T) {
+	shard, a, b, c := newTestShard(t, 1)
+	segment := shard.openSegment()
+	c.down = true
+	a.sendRecords(segment, 1, 1)
+	a.relayRecord(segment, makeRecord(2, 10))
+	shard.deliverMessages()
+	b.sendRecords(segment, 1, 1)
+	shard.flushAll()
+	require.Equal(t, [][][2]uint64{{{1, 1}, {1, 2}, {2, 1}, {2, 2}}}, shard.takeRelayedTails())
+}
+
+func TestRelayIsOfferedOnlyIfItSavesMoreThanItsCopiesCost(t *testing.T) {
+	const interval, writerCount = round.MaxBatchInterval, 100
+	for name, test := range map[string]struct {
+		readCount, recordsPerRead, recordBytes int
+		isOffered                              bool
+	}{
+		"many clients":            {10, 1, 2000, true},
+		"light load":              {4, 1, 100, false},
+		"clients that fill reads": {8, 2, 5000, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shard, a, _, _ := newTestShard(t, 1)
+			var segments []*protocol.SegmentState
+			for range writerCount {
+				segments = append(segments, shard.openSegment())
+			}
+			for index := 0; shard.now < 3*loadSampleInterval; shard.now += interval {
+				for range test.readCount {
+					var requests []protocol.Message
+					for range test.recordsPerRead {
+						segment, record := segments[index%writerCount], makeRecord(uint64(index/writerCount+1), test.recordBytes)
+						grant := protocol.SignGrant(grantKey, &segment.Segment)
+						requests, index = append(requests, &protocol.Append{Segment: segment.ID, Grant: grant, Record: record}), index+1
+					}
+					a.StepBatch(shard.now, writerAddress, requests, a.ValidateMessages(requests))
+				}
+				a.Tick(shard.now)
+				a.flush()
+			}
+			acknowledgements := takeMessages[protocol.Acknowledge](shard)
+			last := acknowledgements[len(acknowledgements)-1]
+			require.EqualValues(t, interval.Milliseconds(), last.BatchMilliseconds)
+			require.Equal(t, test.isOffered, last.OffersRelay)
+		})
+	}
 }
 
 func TestSealedPeerRefusesARelayedRecordOnTheWritersConnection(t *testing.T) {
