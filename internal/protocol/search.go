@@ -43,7 +43,11 @@ func SplitSearchSlots(group cluster.Group) (parts []cluster.SlotSet) {
 func ListSearchMembers(view *cluster.View, slot cluster.Slot) []cluster.NodeID {
 	group := view.GetSlotOwner(slot)
 	offset := max(slices.IndexFunc(SplitSearchSlots(group), func(part cluster.SlotSet) bool { return part.Contains(slot) }), 0)
-	return slices.Concat(group.Members[offset:], group.Members[:offset])
+	members := slices.Concat(group.Members[offset:], group.Members[:offset])
+	if len(members) > 2 && slot/SearchRangeSize%2 == 1 { // the others share the slots of one that is down
+		slices.Reverse(members[1:])
+	}
+	return members
 }
 
 // SearchFiles asks for the matches of Query in Slots at a published position.

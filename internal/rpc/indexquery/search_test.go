@@ -54,5 +54,6 @@ func TestSearchAsksTheMemberOfASlotEvenAfterItsFailure(t *testing.T) {
 		cluster.NewSlotRange(0, 341), cluster.NewSlotRange(341, 682), cluster.NewSlotRange(682, cluster.SlotCount),
 	} {
 		require.True(t, askedSlots[index].ContainsAll(expected), "member %d", index)
+		require.True(t, index == 0 || askedSlots[index] != expected, "member %d has no part of the failed member's slots", index)
 	}
 }
