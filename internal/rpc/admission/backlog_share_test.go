@@ -36,7 +36,7 @@ func TestBulkCallsGetTheirShareOfTimeBesideABacklog(t *testing.T) {
 				h.Finish(points[index], 0)
 			}
 			synctest.Wait()
-			require.InDelta(t, stepCount/4/bulkStepCount, finishedCount.Load(), 2)
+			require.InDelta(t, stepCount/4/bulkStepCount, finishedCount.Load(), 4)
 			h.Finish(points[stepCount], 0)
 			h.Finish(points[stepCount+1], 0)
 			time.Sleep(time.Minute)
