@@ -9,6 +9,7 @@ import (
 	"github.com/civet-labs/cutlog/internal/model/cluster"
 	"github.com/civet-labs/cutlog/internal/model/search"
 	"github.com/civet-labs/cutlog/internal/protocol"
+	"github.com/civet-labs/cutlog/internal/rpc/transport"
 )
 
 // SearchEvent is a result or, with IsProgress, only the Path and Line through which the results are complete.
@@ -26,6 +27,8 @@ func (c *Client) SearchFiles(ctx context.Context, position uint64, query search.
 		line, path, _ := strings.Cut(after, "\x00")
 		request.StartAfter = path
 		request.StartAfterLine, _ = strconv.ParseUint(line, 10, 64)
+		// The handler asks for progress reports. Without them, a page that only waits for its turn would be hedged.
+		ctx = transport.WithProgressHandler(ctx, func() {})
 		page, err := callOwner(ctx, c, destination, protocol.SearchFilesCall, &request)
 		if err != nil {
 			return nil, "", err

@@ -39,6 +39,10 @@ func (h *searchHandler) searchFiles(ctx context.Context, request *protocol.Searc
 
 func (h *searchHandler) GetHead(slot cluster.Slot) change.Head { return h.store.GetHead(slot) }
 
+func (h *searchHandler) HasPointBacklog() bool {
+	return h.environment.Calls.Admission.CountReadyTasks(protocol.PointClass) > 0
+}
+
 func (h *searchHandler) IsFirstMember(slots cluster.SlotSet) bool {
 	return slices.Index(protocol.ListSearchMembers(h.environment.Views.Get(), slots.GetFirst()), h.environment.Self.ID) == 0
 }

@@ -21,6 +21,7 @@ const (
 	sustainedShare = 8
 	burstDuration  = time.Second
 	// Work is charged its processor time, but at most waitChargeFactor times as long as it waited. So an idle processor is free.
+	// Beside a backlog of point reads it is charged its waits too, because the processors may then give far less than their count.
 	waitChargeFactor = 2
 	// maxFetchCount pages of each kind wait for the logs or the archive at a time.
 	maxFetchCount = 8
@@ -35,16 +36,17 @@ type scheduler struct {
 	// recentFetches is for positions that the index has, so that they never wait behind reads of the archive.
 	recentFetches, oldFetches *semaphore.Weighted
 	progress                  transport.QueueProgress
+	hasBacklog                func() bool
 	// budget counts microseconds of work.
 	budget                      *rate.Limiter
 	lastWriteTime, workDuration atomic.Int64
 }
 
-func newScheduler() *scheduler {
+func newScheduler(hasBacklog func() bool) *scheduler {
 	processorCount := cputime.ProcessorLimit
 	permitCount := max(processorCount/2, 1)
 	return &scheduler{
-		processors: semaphore.NewWeighted(int64(permitCount)), permitCount: permitCount,
+		processors: semaphore.NewWeighted(int64(permitCount)), permitCount: permitCount, hasBacklog: hasBacklog,
 		firstPages: semaphore.NewWeighted(1), laterPages: semaphore.NewWeighted(1), loads: semaphore.NewWeighted(1),
 		recentFetches: semaphore.NewWeighted(maxFetchCount), oldFetches: semaphore.NewWeighted(maxFetchCount),
 		budget: rate.NewLimiter(rate.Limit(1e6*processorCount/sustainedShare), permitCount*int(burstDuration.Microseconds())),
@@ -64,10 +66,8 @@ func (s *scheduler) hasRecentSaves() bool {
 	return time.Now().UnixNano()-s.lastWriteTime.Load() < int64(saveWindow)
 }
 
-// releaseProcessor returns count permits once the budget covers the work.
-func (s *scheduler) releaseProcessor(count int64, processorTime, waitTime time.Duration) {
-	s.workDuration.Add(int64(processorTime))
-	chargedTime := min(processorTime, waitChargeFactor*max(waitTime, 0))
+// releaseProcessor returns count permits once the budget covers chargedTime.
+func (s *scheduler) releaseProcessor(count int64, chargedTime time.Duration) {
 	var delay time.Duration
 	if now := time.Now(); s.hasRecentSaves() {
 		delay = s.budget.ReserveN(now, min(int(chargedTime.Microseconds()), s.budget.Burst())).DelayFrom(now)
@@ -88,6 +88,8 @@ type permits struct {
 	processorPermitCount int64
 	// processorTime is that since startTime, minus the thread's clock while the thread is locked.
 	processorTime time.Duration
+	// sawBacklog means that point reads had a backlog at a yield since startTime.
+	sawBacklog bool
 	// fetches, if not nil, is held until the page ends, which bounds the memory of fetched content.
 	fetches *semaphore.Weighted
 }
@@ -113,7 +115,7 @@ func (p *permits) acquireProcessor(ctx context.Context) error {
 	}
 	err := p.scheduler.acquirePermit(ctx, p.scheduler.processors, p.processorPermitCount)
 	if err == nil {
-		p.startTime, p.processorTime = time.Now(), 0
+		p.startTime, p.processorTime, p.sawBacklog = time.Now(), 0, false
 		p.lockThread()
 	}
 	return err
@@ -132,14 +134,23 @@ func (p *permits) unlockThread() {
 // yieldProcessor lets the runnable goroutines run first. The runtime would preempt this one only after 10 ms.
 func (p *permits) yieldProcessor() {
 	p.unlockThread()
+	p.sawBacklog = p.sawBacklog || p.scheduler.hasBacklog()
 	runtime.Gosched()
 	p.lockThread()
+}
+
+func (p *permits) computeCharge(elapsedTime time.Duration) time.Duration {
+	if p.sawBacklog {
+		return elapsedTime
+	}
+	return min(p.processorTime, waitChargeFactor*max(elapsedTime-p.processorTime, 0))
 }
 
 func (p *permits) releaseProcessor() {
 	if !p.startTime.IsZero() {
 		p.unlockThread()
-		p.scheduler.releaseProcessor(p.processorPermitCount, p.processorTime, time.Since(p.startTime)-p.processorTime)
+		p.scheduler.workDuration.Add(int64(p.processorTime))
+		p.scheduler.releaseProcessor(p.processorPermitCount, p.computeCharge(time.Since(p.startTime)))
 		p.workDuration, p.startTime = p.getWorkDuration(), time.Time{}
 	}
 }

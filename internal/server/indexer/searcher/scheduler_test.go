@@ -14,21 +14,25 @@ import (
 	"github.com/civet-labs/cutlog/internal/testutil/clocktest"
 )
 
-func TestWorkIsChargedItsProcessorTimeOnlyIfItWaited(t *testing.T) {
-	clocktest.Run(t, func(t *testing.T) {
-		for waitTime, expected := range map[time.Duration]float64{0: 0, time.Millisecond: 2000, time.Second: 10_000} {
-			s := newScheduler()
-			s.lastWriteTime.Store(time.Now().UnixNano())
-			require.True(t, s.processors.TryAcquire(1))
-			s.releaseProcessor(1, 10*time.Millisecond, waitTime)
-			require.InDelta(t, expected, float64(s.budget.Burst())-s.budget.Tokens(), 1, "waitTime %s", waitTime)
+func TestWorkIsChargedItsWaitsOnlyBesideABacklog(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		held := permits{scheduler: newScheduler(func() bool { return hasBacklog })}
+		require.NoError(t, held.startPage(t.Context(), true))
+		held.yieldProcessor()
+		held.releaseAll()
+		held.processorTime = 10 * time.Second
+		for elapsedTime, expected := range map[time.Duration]time.Duration{10: 0, 11: 2, 100: 10} {
+			if hasBacklog {
+				expected = elapsedTime
+			}
+			require.Equal(t, expected*time.Second, held.computeCharge(elapsedTime*time.Second))
 		}
-	})
+	}
 }
 
 func TestWaitOfAPageIsNoProcessorTime(t *testing.T) {
 	const waitTime = 500 * time.Millisecond
-	held := permits{scheduler: newScheduler()}
+	held := permits{scheduler: newScheduler(func() bool { return false })}
 	require.NoError(t, held.startPage(t.Context(), true))
 	held.yieldProcessor()
 	time.Sleep(waitTime)

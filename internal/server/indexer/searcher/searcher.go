@@ -45,6 +45,8 @@ type Store interface {
 	ListLocalFiles(context.Context, *protocol.ReadTree) (*protocol.TreePage, error)
 	ReadLocalFiles(context.Context, *protocol.ReadFiles) (*protocol.Files, error)
 	GetRetention() *cluster.Retention
+	// HasPointBacklog reports whether point reads are waiting for a permit.
+	HasPointBacklog() bool
 	// IsFirstMember reports whether searches of slots ask this indexer first.
 	IsFirstMember(slots cluster.SlotSet) bool
 }
@@ -78,7 +80,7 @@ type compiledPattern struct {
 func New(lifetime context.Context, store Store) *Searcher {
 	patterns, _ := lru.New[string, compiledPattern](maxPatternCount) // fails only for a size below 1
 	s := &Searcher{
-		lifetime: lifetime, store: store, scheduler: newScheduler(), patterns: patterns,
+		lifetime: lifetime, store: store, scheduler: newScheduler(store.HasPointBacklog), patterns: patterns,
 		pageDuration: 20 * time.Millisecond, pageBytes: protocol.SearchPageBytes,
 	}
 	s.Index = searchindex.New(scheduledTree{store, s.scheduler}, maxIndexBytes)

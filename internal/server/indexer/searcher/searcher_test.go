@@ -68,6 +68,8 @@ func (m *modelStore) GetRetention() *cluster.Retention {
 	return new(m.retention)
 }
 
+func (*modelStore) HasPointBacklog() bool { return false }
+
 func (*modelStore) IsFirstMember(cluster.SlotSet) bool { return true }
 
 func (m *modelStore) ListPages(ctx context.Context, request protocol.ReadTree) iter.Seq2[*protocol.TreePage, error] {
@@ -75,7 +77,7 @@ func (m *modelStore) ListPages(ctx context.Context, request protocol.ReadTree) i
 		m.beforeListing = nil
 		run()
 	}
-	return scheduledTree{m, newScheduler()}.ListPages(ctx, request)
+	return scheduledTree{m, newScheduler(m.HasPointBacklog)}.ListPages(ctx, request)
 }
 
 func (m *modelStore) ListFiles(ctx context.Context, request *protocol.ReadTree) (*protocol.TreePage, error) {
