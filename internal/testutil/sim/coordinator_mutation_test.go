@@ -10,7 +10,7 @@ var coordinatorMutations = []mutation{
 		"state.Segment == 0 || state.Segment > c.Writer.Log.GetSegmentID()", "state.Digest != c.Digest"},
 	{"retry: an unconfirmed writer refuses", coordinatorDirectory + "submit.go", "case !b.isConfirmed:", "case false:"},
 	{"retry: a refusal does not wait for recovery", coordinatorDirectory + "lookup.go", "l.needsHeader() && log.Recovering", "false"},
-	{"lookup: one replica proves absence", coordinatorDirectory + "lookup.go", ">= cluster.Quorum", ">= 1"},
+	{"lookup: one replica proves absence", coordinatorDirectory + "lookup.go", "Replicas) >= cluster.Quorum", "Replicas) >= 1"},
 	{"lookup: a restarted replica proves absence", coordinatorDirectory + "lookup.go",
 		" || tail.Boot != l.openSegment.Replicas[index].Boot", ""},
 	{"lookup: an unacknowledged record is durable", coordinatorDirectory + "lookup.go",
