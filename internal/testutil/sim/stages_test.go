@@ -61,6 +61,8 @@ type stageRecorder struct {
 	messageCounts map[string]int
 	firstCut      uint64
 	lastCut       uint64
+	// reportCounts counts the log servers' reports by their millisecond within a batch interval.
+	reportCounts [round.MaxBatchInterval / time.Millisecond]int
 }
 
 // markStage sets the time of stage for the records of segment through last, which from has sent.
@@ -84,6 +86,7 @@ func (r *stageRecorder) addMessage(sent sentMessage) {
 			r.records[key] = &recordTimes{sentAt: [stageCount]time.Duration{sent.time}}
 		}
 	case *protocol.ReportTails:
+		r.reportCounts[sent.time%round.MaxBatchInterval/time.Millisecond]++
 		for _, report := range message.Segments {
 			r.markStage(durableStage, sent, report.Segment, report.Tail)
 		}
@@ -168,6 +171,11 @@ func TestStageWaits(t *testing.T) {
 		}
 		if limit := uint64(duration / round.MaxBatchInterval * 11 / 10); cutCount > limit {
 			s.fail("%d cuts in %v, expected at most %d", cutCount, duration, limit)
+		}
+		// Aligned flushes end 4 to 6 ms into the interval.
+		alignedCount, reportCount := recorder.reportCounts[4]+recorder.reportCounts[5], recorder.messageCounts["*protocol.ReportTails"]
+		if alignedCount < reportCount*9/10 {
+			s.fail("the reports in each millisecond of a batch interval are %v, expected 90%% from 4 to 6 ms", recorder.reportCounts)
 		}
 		// The five hops and the flush among them take about 8 ms.
 		if ordering := waits[mergeStage] + waits[requestStage] + waits[cutStage]; ordering > 11*time.Millisecond {
