@@ -1,11 +1,13 @@
 package imports
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/testutil/campaigntest"
+	"github.com/civet-labs/cutlog/internal/testutil/knownissue"
 )
 
 func TestExportHasAFileOlderThanAnotherRepositorysDirectory(t *testing.T) {
@@ -103,4 +105,29 @@ func TestCollectionKeepsAnotherRepositorysLoneFileApart(t *testing.T) {
 	f.RunCommand(0, "import . --replace --force")
 	require.Equal(t, "2", f.ReadStore()["src/private"])
 	require.NotContains(t, f.ReadStore(), "src/removed")
+}
+
+func TestKnownIssueExportHasAFileMergedBeforeItsRepositoryWasImported(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+	f.SaveFiles("agent", tree{"notes": "1"})
+	f.RunCommand(0, "export . --branch night")
+	f.MergeBranch("night")
+	f.SaveFiles("agent", tree{"app/main": "2"})
+	f.RunCommand(0, "import .")
+	library := importLibrary(f, tree{"lib/main": "1"})
+	output, exitCode := library.RunShell("cutlog export . --branch night && git diff --name-only main night")
+	knownissue.ExpectFailure(t, exitCode != 0 || !strings.HasSuffix(output, "\nnotes\n"), "the export omits or refuses the file", output)
+}
+
+func TestKnownIssueCollectionRemovesAnOlderFileFromAnExport(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"code": "1"})
+	library := importLibrary(f, tree{"lib/main": "1"})
+	f.SaveFiles("agent", tree{"docs/app": "1"})
+	library.CommitEdits(tree{"docs/lib": "1"})
+	library.RunCommand(0, "import .")
+	requireExportedPaths(f, "night", "", "docs/app")
+	f.SaveFiles("agent", tree{"code": "2"})
+	f.CollectHistory()
+	output, _ := f.RunShell("cutlog export . --branch new && git diff --name-only main new")
+	knownissue.ExpectFailure(t, strings.Contains(output, "docs/app"), "the export has or refuses the file", output)
 }

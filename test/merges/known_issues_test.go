@@ -16,3 +16,15 @@ func TestKnownIssueImportConflictsAfterAWholeExportAndARevert(t *testing.T) {
 	require.Contains(t, []int{0, exitConflict}, exitCode, output)
 	knownissue.ExpectFailure(t, exitCode == 0, "the import has no conflict", output)
 }
+
+func TestKnownIssueCollectedPatchRestoresADeletedFile(t *testing.T) {
+	f := campaigntest.StartGitFixture(t, tree{"a": "1\n"})
+	for _, edits := range []tree{{"created": "bad\n"}, {"created": absent}, {"a": "2\n"}} {
+		f.SaveFiles("agent", edits)
+	}
+	f.CollectHistory()
+	f.CommitEdits(tree{"created": "bad\n"})
+	output, exitCode := f.RunShell("cutlog import .")
+	require.Contains(t, []int{0, exitConflict}, exitCode, output)
+	knownissue.ExpectFailure(t, f.ReadStore()["created"] == "", "the import keeps the deletion, or conflicts", output)
+}

@@ -17,6 +17,18 @@ import (
 	"github.com/civet-labs/cutlog/internal/tools/checkout"
 )
 
+// A program that had read the synced version could make the same write, so nothing shows that this one did not.
+func TestKnownIssueLateWriteOverTheSyncedLinesIsSaved(t *testing.T) {
+	f := startFixture(t)
+	f.SaveFiles("setup", tree{"file": "first\n"})
+	directory := f.CreateCheckout()
+	f.SaveFiles("other", tree{"file": "first\nother\n"})
+	output, exitCode := f.runScript(directory, `text=$(cat file) && cutlog sync && printf '%s\nown\n' "$text" >file && cutlog save`)
+	require.Contains(t, []int{0, exitConflict}, exitCode, output)
+	stored := f.Run("cat", "file")
+	knownissue.ExpectFailure(t, strings.Contains(stored, "other"), "the store keeps the other agent's line", stored)
+}
+
 // triggerWriter calls onMatch before it passes on the bytes that complete pattern, and before all later ones.
 type triggerWriter struct {
 	io.Writer
