@@ -30,4 +30,4 @@ The fix has the third row's range, with the exception for taken content.
 
 In each case the safe answer is a conflict for ordinary imports after every `gc`. Keeping hashes of collected lines would decide them, but `gc` promises to remove that data.
 
-**Test.** `TestPatchOfACollectedVersionIsAConflict`.
+**Tests.** `TestPatchOfACollectedVersionIsAConflict`, `TestKnownIssueCollectedPatchRestoresADeletedFile`.

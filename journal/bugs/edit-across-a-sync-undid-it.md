@@ -25,6 +25,6 @@ In 50 rounds of a slow `sed -i` that appends during a sync, followed by `save --
 **Cost.** Undoing a whole synced change by hand needs `save --resolved`, as does moving an older file over it. The first save of a synced and edited file reads two versions, except in `save --rebase` after its own merge.
 An entry has about 120 bytes, and every commit sums them all, so a sync drops those of unedited files after an hour. The checkout's format is now 5.
 
-**What remains.** A program writes after the sync, in place or to a file that it creates then, and replaces exactly the lines that the sync changed. One that read after the sync makes the same system calls to write the same bytes. Only a mount sees the difference.
+**What remains.** A program writes after the sync, in place or to a file that it creates then, and replaces exactly the lines that the sync changed. One that read after the sync makes the same system calls to write the same bytes. Only a mount sees the difference (`TestKnownIssueLateWriteOverTheSyncedLinesIsSaved`).
 
 **Tests.** `TestEditAcrossASyncIsAConflict`, `TestEditAfterASyncIsNoConflict`, `TestTraceChange`.

@@ -15,6 +15,9 @@ Rejected: treating the whole directory as shared. Agents' later work on the othe
 
 Cost: an export from a tree with several repositories lists it once more, and reads the blobs of the files that agents deleted. If there are any, it also reads the agents' files below the other's directories. A refused path needs its flag on each export until upstream has merged it.
 
-Still open: a file that preceded the other's directory is left out if it is newer than the other's first import once `gc` has run. So is one that agents saved again after their repository lost the directory, once `gc` has removed that change. The warning names only the directory.
+After `gc`, a file that preceded the other's directory was still left out. It is now refused if it is older than every imported version in that directory, or if this repository's newest export has it.
+
+Still open: such a file is left out if agents have saved it since, no export has it, and `gc` has run. Its version then looks like that of any new file of the other repository, and refusing all of those would refuse most exports.
+The warning names only the directory (`TestKnownIssueCollectionRemovesAnOlderFileFromAnExport`).
 
 Tests: test/imports/export_scope_test.go.

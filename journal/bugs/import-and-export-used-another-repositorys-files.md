@@ -20,8 +20,9 @@ every file that agents saved between it and the next retained tree is uncertain,
 
 A file that agents created in a shared directory stayed unowned after one repository had merged it, because that import found it equal and saved nothing.
 In a tree with several repositories, an import now saves every file that the source has added, with its stored content. That gives the evidence above without a new record. It costs one more version of each such file.
+For merges from before the second repository's first import, the files of the newest settled export count as the first repository's. That costs one more listing of the tree.
 
-Still open: such a file goes to every export until it is merged, since nothing says whom agents meant it for. So does one that was merged before the second repository's first import, unless a later import was exact. `--replace` with a commit that shares no history with any import still replaces the whole tree.
+Still open: such a file goes to every export until it is merged, since nothing says whom agents meant it for. `--replace` with a commit that shares no history with any import still replaces the whole tree.
 
 Two related bugs:
 

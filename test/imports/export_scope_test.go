@@ -107,27 +107,50 @@ func TestCollectionKeepsAnotherRepositorysLoneFileApart(t *testing.T) {
 	require.NotContains(t, f.ReadStore(), "src/removed")
 }
 
-func TestKnownIssueExportHasAFileMergedBeforeItsRepositoryWasImported(t *testing.T) {
-	f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
-	f.SaveFiles("agent", tree{"notes": "1"})
-	f.RunCommand(0, "export . --branch night")
-	f.MergeBranch("night")
-	f.SaveFiles("agent", tree{"app/main": "2"})
-	f.RunCommand(0, "import .")
-	library := importLibrary(f, tree{"lib/main": "1"})
-	output, exitCode := library.RunShell("cutlog export . --branch night && git diff --name-only main night")
-	knownissue.ExpectFailure(t, exitCode != 0 || !strings.HasSuffix(output, "\nnotes\n"), "the export omits or refuses the file", output)
+func TestExportOmitsAFileMergedBeforeItsRepositoryWasImported(t *testing.T) {
+	for name, take := range map[string]func(*gitFixture, string){
+		"merge": (*gitFixture).MergeBranch, "squash": (*gitFixture).SquashWithoutTrailers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := campaigntest.StartGitFixture(t, tree{"app/main": "1"})
+			f.SaveFiles("agent", tree{"notes": "1", "feature/main": "1"})
+			f.RunCommand(0, "export . --branch night")
+			take(f, "night")
+			f.SaveFiles("agent", tree{"app/main": "2", "unmerged": "1"})
+			f.RunCommand(0, "import .")
+			requireExportedPaths(importLibrary(f, tree{"lib/main": "1"}), "night", "", "unmerged")
+		})
+	}
 }
 
-func TestKnownIssueCollectionRemovesAnOlderFileFromAnExport(t *testing.T) {
+// startCollectedDirectory collects a history in which agents saved docs/app before another repository had that directory.
+func startCollectedDirectory(t *testing.T, isExported, isEdited bool) *gitFixture {
 	f := campaigntest.StartGitFixture(t, tree{"code": "1"})
 	library := importLibrary(f, tree{"lib/main": "1"})
 	f.SaveFiles("agent", tree{"docs/app": "1"})
 	library.CommitEdits(tree{"docs/lib": "1"})
-	library.RunCommand(0, "import .")
-	requireExportedPaths(f, "night", "", "docs/app")
+	if library.RunCommand(0, "import ."); isExported {
+		requireExportedPaths(f, "night", "", "docs/app")
+	}
+	if isEdited {
+		f.SaveFiles("agent", tree{"docs/app": "2"})
+	}
 	f.SaveFiles("agent", tree{"code": "2"})
 	f.CollectHistory()
-	output, _ := f.RunShell("cutlog export . --branch new && git diff --name-only main new")
+	return f
+}
+
+func TestExportRefusesAnOlderFileAfterACollection(t *testing.T) {
+	for name, isExported := range map[string]bool{"unedited": false, "exported and edited": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startCollectedDirectory(t, isExported, isExported)
+			require.Contains(t, f.RunCommand(1, "export . --branch new"), ":\n  docs/app\nrepeat")
+			requireExportedPaths(f, "new", " --include docs", "code\ndocs/app")
+		})
+	}
+}
+
+func TestKnownIssueCollectionRemovesAnOlderFileFromAnExport(t *testing.T) {
+	output, _ := startCollectedDirectory(t, false, true).RunShell("cutlog export . --branch new && git diff --name-only main new")
 	knownissue.ExpectFailure(t, strings.Contains(output, "docs/app"), "the export has or refuses the file", output)
 }

@@ -57,7 +57,7 @@ func (l Lineage) FindExportScope(
 	}
 	if err := search.loadExports(ctx, tags); err != nil {
 		return nil, nil, err
-	} else if err := search.removeExportedFiles(ctx); err != nil {
+	} else if err := search.applyOwnExport(ctx, candidates); err != nil {
 		return nil, nil, err
 	}
 	if len(candidates) > 0 {
@@ -88,15 +88,22 @@ func (s *scopeSearch) loadExports(ctx context.Context, tags []client.Tag) error 
 	return nil
 }
 
-// removeExportedFiles removes those of editedFiles from paths that an export has assigned to the own repository.
-func (s *scopeSearch) removeExportedFiles(ctx context.Context) error {
-	if s.ownExport.Commit == "" || len(s.editedFiles) == 0 {
+// applyOwnExport removes those of editedFiles from paths that an export has assigned to the own repository.
+// Any of candidates that it has may belong in this export too.
+func (s *scopeSearch) applyOwnExport(ctx context.Context, candidates []client.Entry) error {
+	paths := slices.AppendSeq(ListPaths(candidates), maps.Keys(s.editedFiles))
+	if s.ownExport.Commit == "" || len(paths) == 0 {
 		return nil
 	} else if mergeBase, err := s.own.FindMergeBase(ctx, s.own.ID, s.ownExport.Commit); err != nil || mergeBase == "" {
 		return err
 	}
-	files, err := gitrepo.Tree{Repository: s.own.Repository, ID: s.ownExport.Commit}.FindFiles(ctx, slices.Collect(maps.Keys(s.editedFiles)))
+	files, err := gitrepo.Tree{Repository: s.own.Repository, ID: s.ownExport.Commit}.FindFiles(ctx, paths)
 	maps.DeleteFunc(s.paths, func(file string, isForeign bool) bool { return !isForeign && files[file].Mode != 0 })
+	for _, entry := range candidates {
+		if files[entry.Path].Mode != 0 {
+			s.isIncluded[entry.Path] = false
+		}
+	}
 	return err
 }
 
@@ -125,7 +132,7 @@ func (s *scopeSearch) addEarlierFiles(ctx context.Context, candidates []client.E
 		if existed[entry.Path] || entry.Version <= start {
 			// The other repository may have the directory because it merged an export with this file.
 			s.isIncluded[entry.Path] = !slices.ContainsFunc(s.foreignExports, func(position uint64) bool { return position <= start })
-		} else if wasShared || !hasHistory && entry.Version <= firstStart {
+		} else if wasShared || !hasHistory && entry.Version <= max(firstStart, s.oldestVersions[directory]) {
 			s.isIncluded[entry.Path] = hasHistory
 		} else if wasShared, err := s.wasSharedAtFirst(ctx, entry); err != nil {
 			return err

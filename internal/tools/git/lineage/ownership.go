@@ -71,6 +71,8 @@ type ownershipSearch struct {
 	importedFiles map[string]bool
 	// starts has the position after which an import first saved at or below each of paths, unless that history was collected.
 	starts map[string]uint64
+	// oldestVersions has the oldest version that addTree has found of importedFiles at or below each of paths.
+	oldestVersions map[string]uint64
 	// editedFiles are uncertain only because agents saved them after an import whose tree was collected.
 	editedFiles map[string]bool
 	retention   client.Retention
@@ -88,7 +90,8 @@ func (l Lineage) searchOwnership(
 	ctx context.Context, store *client.Client, foreign []protocol.ImportRecord, own gitrepo.Tree,
 ) (ownershipSearch, error) {
 	search := ownershipSearch{
-		l, store, map[string]bool{}, ForeignPaths{}, map[string]bool{}, map[string]uint64{}, map[string]bool{}, client.Retention{},
+		Lineage: l, store: store, directories: map[string]bool{}, paths: ForeignPaths{}, importedFiles: map[string]bool{},
+		starts: map[string]uint64{}, oldestVersions: map[string]uint64{}, editedFiles: map[string]bool{},
 	}
 	if len(foreign) == 0 {
 		return search, nil
@@ -101,7 +104,9 @@ func (l Lineage) searchOwnership(
 	}
 	retention, err := store.GetRetention(ctx)
 	isSearched := map[uint64]bool{}
-	search.retention = retention
+	if search.retention = retention; err == nil {
+		err = search.addSettledFiles(ctx, foreign)
+	}
 	for _, record := range foreign {
 		position := retention.FindTree(record.Position)
 		if start := l.findStart(record); err == nil && start > 0 && retention.CheckChange(start+1) == nil {
@@ -113,6 +118,36 @@ func (l Lineage) searchOwnership(
 	ownFiles, findErr := own.FindFiles(ctx, slices.Collect(maps.Keys(search.paths)))
 	maps.DeleteFunc(search.paths, func(path string, _ bool) bool { return ownFiles[path].Mode != 0 || search.directories[path] })
 	return search, cmp.Or(err, findErr)
+}
+
+// addSettledFiles adds the files of the newest export that another repository took while it was the only one.
+// Its imports did not save them.
+func (s ownershipSearch) addSettledFiles(ctx context.Context, foreign []protocol.ImportRecord) error {
+	records := s.ListImportsSinceReplace()
+	if foreign[0] != records[0] && !IsExactImport(foreign[0]) {
+		return nil
+	}
+	var commits []string
+	var end uint64
+	for _, record := range records[slices.Index(records, foreign[0]):] {
+		if !slices.Contains(foreign, record) {
+			break
+		}
+		commits, end = append(commits, record.Commit), record.Position
+	}
+	settled, _ := s.FindSettledPosition(commits)
+	position := s.retention.FindTree(settled)
+	if settled <= foreign[0].Position || position > end {
+		return nil
+	}
+	for entry, err := range s.store.NewSnapshot(position).ListFiles(ctx, "") {
+		if err != nil {
+			return err
+		} else if entry.Version > foreign[0].Position && entry.Version <= settled {
+			s.paths[s.getTopmostPath(entry.Path)], s.importedFiles[entry.Path] = true, true
+		}
+	}
+	return nil
 }
 
 // findStart returns the position after which the import of record saved, or 0 if it accounts for every file.
@@ -194,6 +229,7 @@ func (s ownershipSearch) addTree(
 		}
 		if topmost := s.getTopmostPath(entry.Path); isImported[entry.Version] {
 			s.paths[topmost], isShared[path.Dir(topmost)], s.importedFiles[entry.Path] = true, true, true
+			s.oldestVersions[topmost] = min(entry.Version, cmp.Or(s.oldestVersions[topmost], entry.Version))
 		} else if _, isListed := s.paths[topmost]; topmost != entry.Path && !isListed {
 			s.paths[topmost] = false
 		} else if !isListed {
