@@ -24,4 +24,4 @@ Three further leads are closed: [a deleted source of a restore](bugs/lost-source
 
 ## Not in the simulator
 
-The simulator has no mutant for a bootstrap's digest, the checkpoint at a stop, a deleted bucket, a loss during failing uploads, self-contained layers, or the eviction of import records.
+The simulator has no mutant for a bootstrap's digest, the checkpoint at a stop, a deleted bucket, a loss during failing uploads, self-contained layers, a gap in the history, a shared read of the archive, or the eviction of import records.
