@@ -2,6 +2,9 @@ package transport
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,38 +40,63 @@ func (c *candidate) isAdvancing(now time.Time, period time.Duration) bool {
 	return progressTime != nil && now.Sub(*progressTime) < period
 }
 
-func pollProgress(ctx context.Context, hasAdvanced func() bool) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		for retry.Sleep(ctx, handlerProgressInterval) {
-			if hasAdvanced() {
-				ReportProgress(ctx)
-			}
-		}
-	}()
-	return cancel
-}
-
 // ReportComputation reports progress until stop is called. It is for work on byteCount bytes that needs only a processor, and so ends.
 func ReportComputation(ctx context.Context, byteCount uint64) (stop func()) {
 	if byteCount <= maxUnspilledSize {
 		return func() {}
 	}
-	return pollProgress(withCallerProgress(ctx, ctx), func() bool { return true })
+	ctx, cancel := context.WithCancel(withCallerProgress(ctx, ctx))
+	go func() {
+		for retry.Sleep(ctx, handlerProgressInterval) {
+			ReportProgress(ctx)
+		}
+	}()
+	return cancel
 }
 
 // QueueProgress passes the progress of those that hold a resource to those that wait for it. It is safe for concurrent use.
-type QueueProgress struct{ stepCount atomic.Uint64 }
+// All waiters share one timer, so that the reports for one connection share a packet.
+type QueueProgress struct {
+	hasAdvanced atomic.Bool
+
+	mutex   sync.Mutex
+	waiters map[*context.Context]struct{}
+	// isPolling means that a call of reportProgress is running or scheduled.
+	isPolling bool
+}
 
 // RecordProgress is for a holder.
-func (q *QueueProgress) RecordProgress() { q.stepCount.Add(1) }
+func (q *QueueProgress) RecordProgress() { q.hasAdvanced.Store(true) }
 
 // ForwardProgress reports the holders' progress to ctx until stop is called.
 func (q *QueueProgress) ForwardProgress(ctx context.Context) (stop func()) {
-	lastCount := q.stepCount.Load()
-	return pollProgress(ctx, func() bool {
-		previousCount := lastCount
-		lastCount = q.stepCount.Load()
-		return lastCount != previousCount
-	})
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !q.isPolling {
+		q.isPolling, q.waiters = true, map[*context.Context]struct{}{}
+		q.hasAdvanced.Store(false)
+		time.AfterFunc(handlerProgressInterval, q.reportProgress)
+	}
+	q.waiters[&ctx] = struct{}{}
+	return func() {
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		delete(q.waiters, &ctx)
+	}
+}
+
+func (q *QueueProgress) reportProgress() {
+	q.mutex.Lock()
+	waiters := slices.Collect(maps.Keys(q.waiters))
+	q.isPolling = len(waiters) > 0
+	q.mutex.Unlock()
+	if len(waiters) == 0 {
+		return
+	}
+	if q.hasAdvanced.Swap(false) {
+		for _, ctx := range waiters {
+			ReportProgress(*ctx)
+		}
+	}
+	time.AfterFunc(handlerProgressInterval, q.reportProgress)
 }
