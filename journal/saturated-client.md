@@ -1,7 +1,6 @@
 # A saturated client loses goodput
 
-The list of delta bases is sharded, and a call reads its link's state without a lock. A saturated process whose agents rebase still loses goodput:
-a patch that holds back new reads fixes that, but starves the reads of a process that is busy with other work.
+The list of delta bases is sharded, and a call reads its link's state without a lock. A saturated process [keeps its backlog before its reads](#a-window-of-reads-while-goroutines-queue).
 
 ## Problem
 
@@ -71,6 +70,33 @@ Goodput then stayed at capacity, and the backlog drained. Without `--rebase`, on
 
 **It is not kept, because it cannot tell whose work fills the processors.** Beside two goroutines that only compute, on two processors, 100 calls of its loop took 1.3 s against 18 ms without it.
 Applications and gateways do have such work. The next step is to wait only while the process's own saves and rebases are many, and to measure that on 16 cores.
+
+## A window of reads while goroutines queue
+
+Go 1.26 reports the number of runnable goroutines, which replaces the patch's yields. While that exceeds 16 for each processor, a process has at most 16 reads of single files in progress for each.
+A few goroutines that only compute do not reach the threshold. With many, or when the window's reads hang, each processor still starts 100 reads a second. Unit tests cover those cases; no application was measured.
+
+The generator had one core of a shared machine, and 30 campaign agents, for 8 s. The versions alternated, and every run verified. "Before" is 9f3dbb30.
+
+| Applied/s | Before | After |
+| --- | --- | --- |
+| 750/s offered, near capacity | 580; 577 | 570; 572 |
+| 1,600/s | 493; 455; 582 | **770; 629; 861** |
+| With `--rebase`, edits applied in the run: 600/s | 4,305 | 4,356 |
+| 750/s | 4,149; 4,328 | 4,443; 4,110 |
+| 1,600/s | 4,145; 4,276; 4,617 | **4,918; 5,030; 5,443** |
+
+The rate rises past capacity because a fuller process shares its system calls. At 1,600/s, 38% of the saves conflicted before, and 16 to 21% after.
+
+| Window and threshold, one run each | none | 4 | **16** | 48 |
+| --- | --- | --- | --- | --- |
+| Applied/s of 1,600 | 344 | 521 | 723 | 677 |
+
+**A read at a fixed position does not wait.** I first made it wait too. The edits of 16 KiB read that way, and gained nothing: their position is chosen before the wait, and the window cost them up to a fifth of their rate.
+On one core those edits lose nothing past capacity (4,420 applied/s of 4,500, and 5,916 of 9,000). **Their fall to 64% on 16 cores did not reproduce here, and nothing here addresses it.**
+With 16 threads on 2 cores, 59% of the waiting for mutexes was for the link to an indexer, mostly in `recordSample`, and 22% for the cache's shards. All reads of that load use one client.
+
+A proxy needed no change, since its scheduler serves saves before reads: it applied 383/s of 500, and 369 of 1,100, on one core with its agents.
 
 ## The burst's p99
 
