@@ -1,6 +1,6 @@
 # CPU and bytes on the agents' machines
 
-**An HTTP agent of the generator costs 27% less, and a proxy 6% less. A Go agent costs as much as before.** Large files are 6% smaller.
+**An HTTP agent of the generator costs 23 to 29% less, and a proxy 4 to 7% less. A Go agent costs as much as before.** Large files are 6% smaller.
 
 Figures are from 4 cores of a shared machine, with files in memory. Equal runs differ by 5 to 15%. "Before" is 9f3dbb30, and "after" is that commit with only these changes.
 The generator, with its proxy, had one core, and the servers three. Both versions ran alternately against one cluster, and every run verified.
@@ -11,7 +11,9 @@ The generator, with its proxy, had one core, and the servers three. Both version
 | --- | --- | --- |
 | Campaign through a proxy, 330/s: the proxy | 1,495; 1,562; 1,656 | 1,388; 1,490; 1,503 |
 | the generator's HTTP agents | 1,260; 1,342; 1,430 | 914; 978; 988 |
-| p99, ms | 158; 205; 1,393 | 91; 118; 98 |
+| Both in an earlier series, with the default level for all files: the proxy | 1,505; 1,438; 1,486 | 1,396; 1,450; 1,406 |
+| the agents | 1,252; 1,136; 1,232 | 914; 953; 927 |
+| p99 in the first series, ms | 158; 205; 1,393 | 91; 118; 98 |
 | Campaign with Go agents, 550/s | 1,239; 1,308; 1,237 | 1,194; 1,192; 1,304 |
 | The same with only the product's changes, in that series | | **1,307; 1,339; 1,354** |
 | and in a second series, in a rotated order | 1,340; 1,288; 1,265 | 1,174; 1,279; 1,318 |

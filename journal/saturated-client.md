@@ -92,7 +92,7 @@ The rate rises past capacity because a fuller process shares its system calls. A
 | --- | --- | --- | --- | --- |
 | Applied/s of 1,600 | 344 | 521 | 723 | 677 |
 
-**A read at a fixed position does not wait.** I first made it wait too. The edits of 16 KiB read that way, and gained nothing: their position is chosen before the wait, and the window cost them up to a fifth of their rate.
+**A read at a fixed position does not wait.** I first made it wait too. The edits of 16 KiB read that way, and gained nothing: their position is chosen before the wait, and the window cost them up to a quarter of their rate.
 On one core those edits lose nothing past capacity (4,420 applied/s of 4,500, and 5,916 of 9,000). **Their fall to 64% on 16 cores did not reproduce here, and nothing here addresses it.**
 With 16 threads on 2 cores, 59% of the waiting for mutexes was for the link to an indexer, mostly in `recordSample`, and 22% for the cache's shards. All reads of that load use one client.
 
