@@ -70,8 +70,12 @@ When the proxy's own CPU was the limit, with 200 agents, the change made no diff
 
 ### Followers
 
-HTTP followers fell 68 s behind in the burst. A line cost the generator's follower 28 µs on one goroutine, which allows about 20,000 changes/s on those machines, and they got 20,600.
-The proxy encodes a line in 9 µs, once for all followers, also on one goroutine. That may be the next limit. A real follower in Python needs filters, or several processes, at that rate.
+HTTP followers fell 68 s behind in the burst. A line cost the generator's follower 28 µs on one goroutine, which allows 36,000 changes/s.
+My first guess was that this was their whole limit, but their processes used less CPU in the burst than before it, and the indexers' history listings rose from 11 to 50 MB/s.
+So they had left the proxy's window of 64 MiB, which holds half a second of the burst, and then listed the history from saturated indexers, at about 10,000 changes/s.
+
+Parallel parsing removes only the trigger, and was not measured at that rate. **A follower that stalls for half a second in the burst still falls back to the indexers.**
+The proxy encodes a line in 9 µs, once for all followers, also on one goroutine.
 
 ## Interfaces
 

@@ -153,7 +153,7 @@ func readBufferedLines(source *bufio.Reader) (lines [][]byte, _ error) {
 	return lines, nil
 }
 
-// parseHistoryLines uses several goroutines, because one parses only a third of a burst's changes (journal/agent-machine-cpu.md).
+// parseHistoryLines uses several goroutines, because one cannot keep up with a burst (journal/agent-machine-cpu.md).
 func parseHistoryLines(lines [][]byte) ([]client.HistoryEvent, []error) {
 	const linesPerGoroutine = 12
 	events, parseErrors := make([]client.HistoryEvent, len(lines)), make([]error, len(lines))
