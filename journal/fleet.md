@@ -58,3 +58,5 @@ So the searches reproduced, and the backlog of diffs did not. The indexers' samp
   A cold tree must be read once, so a busy indexer warms up several times slower than planned. Charging processor time would fix that, but would also take more from the saves of a saturated indexer; it was not built.
 - **Each member loaded far more of the index than its own ranges:** 52 to 62 MB, also in the intact group, where a third of the paths need about 10 MB without filters.
   The likely cause is that a page leaves its preferred member for 2 s after any bulk call on that link was overtaken.
+
+[Batches of listings](listing-batches.md) and [the shares of diffs and searches](bulk-beside-backlog.md) followed from these.
