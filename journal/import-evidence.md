@@ -47,6 +47,9 @@ The model passed 204 seeds but for two, which showed an advised export that coul
 That run preceded the rule on changes that upstream has had. With it, seeds 6 to 95 had 113 conflicts in 514 imports against git's 96, and lost nothing.
 Seed 8 failed with [a remedy that conflicted](bugs/resumed-import-conflicted-on-a-saved-file.md). The model imitates a restore by changing an export's history hash.
 
+With the conflicts for [collected gaps](bugs/collected-patch-undid-a-revert.md), seeds 6 to 105 had 136 conflicts in 549 imports against git's 108: 5.1 points more.
+Five of those seeds ended early because the test's binary was deleted, and passed in a second run.
+
 Dry runs on 4 shared cores, two or three of each:
 
 | Import | Before | After |
