@@ -61,12 +61,14 @@ from 20.6 to 23.2 ms, and from 34.0 to 38.5 with hops of 1 to 3 ms and 20% of ea
 | That wait also fed the timeouts, and a direct quorum counted for the relay. | With the replicas cut off from each other, timeouts grew and suspensions never did. The p99 was 880 ms. | 82 ms. |
 | Any replica could be tried as a relay. | A server with a backlog of seconds was tried again and again. | One that lacks durable records for 50 ms is skipped until it has caught up. |
 | Every direct append selected the direct route. | With one replica dead, an older append could overtake a batch. One acknowledgement then went directly and the other waited at the relay: 248 ms. | The newest append selects the route. |
+| Relaying resumed as soon as one replica had said that it lacked the record. | The other's answer caused a resend of the new record to it alone, with the same effect: 305 ms, in 6 of 20 seeds of a pause. One seed had passed. | Nothing is relayed until the queried records are durable. |
 | The offer counted only reads. | Two clients at 4,000/s were relayed: 0.96 packets instead of 0.49, and 101 µs instead of 68. | Each 12 KiB cancel one read, and they send directly. |
 | Writers held every relayed append until 4 ms before the flush. | On loopback it made acknowledgements 2 ms later, and saved the log servers −8, 9 and 27 µs in three runs. With two slow hops, a held record would also miss its flush regularly; that is a calculation. | Only a client that has just sent another record holds one. |
 
 A relay is suspended only if the direct answer to a query is clearly faster. Suspending it at every timeout would triple the packets in an overload, which is when they are dearest.
-A relay that is only slow causes no timeout, because the timeouts follow it. Clients therefore compare smoothed delays, each with its own margin of 15 to 60 ms.
-In the simulator, a server that can serve half of its writers keeps 12% of the saves instead of 29%, steadily, and the p99 is 80 to 105 ms.
+A relay that is only slow causes no timeout, because the timeouts follow it. Clients therefore compare smoothed delays, each with its own margin of 10 to 35 ms.
+In the simulator, a server that can serve half of its writers keeps about a tenth of the saves. Over 40 seeds the p99 of a second is 56 ms at the median, and 97 at most.
+With margins of 15 to 60 ms, which the measurements on real processes above used, it reached 135.
 
 ## A backlog is not pulled as well
 

@@ -17,7 +17,7 @@ const (
 	// A relay that is clearly slower than the direct route is suspended. The time doubles until it has delivered a record again.
 	minRelaySuspension, maxRelaySuspensionShift = time.Second, 5
 	// A client leaves its preferred relay for one that is faster by its margin. The margins differ, so a slow relay's load drains gradually.
-	minRelayMargin, maxRelayMargin = 15 * time.Millisecond, 60 * time.Millisecond
+	minRelayMargin, maxRelayMargin = 10 * time.Millisecond, 35 * time.Millisecond
 	// The delay of an unused relay halves in relayDelayHalfLife, so that it is tried again.
 	relayDelayHalfLife = 2 * time.Second
 	// A record goes directly if a replica has been silent for directInterval. Log servers take a silent connection for a paused client.
@@ -65,6 +65,9 @@ type relayRoute struct {
 	isRelayOffered bool
 	// registeredAt is when a record last went directly only to reach a replica's own connection.
 	registeredAt time.Duration
+	// Nothing is relayed until queriedThrough, the last record at the last query, is durable. The rules for a roll need each
+	// replica's own responses. And a resend to one replica would divert its acknowledgements from the relay that waits for them.
+	queriedThrough uint64
 	// lastWait is that for the last quorum. It does not decay, because an agent that saves rarely has no other sample.
 	lastWait time.Duration
 	// lateRelay carried the oldest unacknowledged record, about which no other replica has responded yet. It may be nil.
@@ -113,7 +116,7 @@ func (r *replicator) canRelay(now time.Duration, sequence uint64) bool {
 
 // selectRelay returns nil if the next record must go directly.
 func (r *replicator) selectRelay(now time.Duration) (selected *peer) {
-	if r.queriedAt > r.waitingSince { // the rules for a roll need each replica's own responses
+	if r.records.durable < r.queriedThrough {
 		return nil
 	}
 	if now-r.registeredAt >= registrationDelay && slices.ContainsFunc(r.replicas[:], func(member replica) bool {

@@ -83,7 +83,8 @@ func TestFailedRelayIsBypassedAndReplaced(t *testing.T) {
 				}
 			}
 			require.Subset(t, h.takeAppends(), map[cluster.NodeID][]uint64{5: {2}, 6: {2}})
-			h.acknowledgeWithOffer(2, 5, 6)
+			require.Subset(t, h.appendAndListRecipients(log), []cluster.NodeID{5, 6}, "the resent record is not durable yet")
+			h.acknowledgeWithOffer(3, 5, 6)
 			require.Equal(t, []cluster.NodeID{5}, h.appendAndListRecipients(log))
 		})
 	}

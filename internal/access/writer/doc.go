@@ -12,7 +12,7 @@
 // # Append relays
 //
 // A log uses a relay while its last acknowledgement has OffersRelay. A record goes directly instead if it is large, if a
-// replica is paused or lacks earlier records, or if the oldest record has been queried. At most once a second, one also
+// replica is paused or lacks earlier records, or until queried records are durable. At most once a second, one also
 // goes directly to register the grant on a new or long silent connection, which carries that replica's refusals.
 //
 // # Rolling

@@ -290,7 +290,7 @@ func (r *replicator) queryIfDue(now time.Duration) {
 	} else if now-r.queriedAt < interval || now-r.waitingSince < r.computeTransferTime() {
 		return
 	}
-	r.queriedAt = now
+	r.queriedAt, r.queriedThrough = now, r.records.admitted
 	oldest := r.records.getEntry(r.records.durable + 1).message
 	query := &protocol.QueryAppend{
 		Segment: oldest.Segment, Grant: oldest.Grant, Sequence: oldest.Record.Sequence, RecordSize: uint32(oldest.GetPayloadSize()),
