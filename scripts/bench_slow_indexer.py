@@ -10,6 +10,7 @@ import json
 import multiprocessing
 import os
 import random
+import signal
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
@@ -24,6 +25,7 @@ from dev_cluster import Cluster, read_report, run_cluster
 ZONE_COUNT = 3
 MEAN_TIME_SLICE_SECONDS = 0.0005
 WINDOW_SECONDS = 2
+PAUSE_SECONDS = 2
 
 
 def occupy_core(core: int, free_share: float) -> None:
@@ -56,8 +58,10 @@ def occupy_cores(free_shares: Sequence[float]) -> Iterator[None]:
             process.kill()
 
 
-def run_load(cluster: Cluster, cores: Sequence[int], flags: list[object], free_shares: Sequence[float]) -> Any:
-    """Returns the merged report of one worker in each zone."""
+def run_load(
+    cluster: Cluster, cores: Sequence[int], flags: list[object], free_shares: Sequence[float], pause_at: float = 0
+) -> Any:
+    """Returns the merged report of one worker in each zone. The second indexer pauses at pause_at, unless that is 0."""
     records = cluster.directory / "records"
     flags = [*flags, "--messages", "--workers", ZONE_COUNT, "--run-id", "zones", "--output-dir", records]
     workers = []
@@ -66,6 +70,9 @@ def run_load(cluster: Cluster, cores: Sequence[int], flags: list[object], free_s
         workers.append(start_bench(zone, cores, [*flags, "--worker-index", index]))
     wait_for_load(workers[0])
     with occupy_cores(free_shares):
+        for delay, action in [(pause_at, signal.SIGSTOP), (PAUSE_SECONDS, signal.SIGCONT)] if pause_at else []:
+            time.sleep(delay)
+            os.kill(cluster.list_process_ids("indexer")[1], action)
         for worker in workers:
             read_report(worker)
     cluster.verify_records(cores, records)
@@ -104,6 +111,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=200)
     parser.add_argument("--burst-rate", type=int, default=600)
     parser.add_argument("--seconds", type=int, nargs=3, default=[12, 20, 10], help="before, in and after the burst")
+    parser.add_argument("--pause-at", type=float, default=0, help="the second at which a fast indexer pauses for 2 s")
     options, bench_flags = parser.parse_known_args()
 
     indexer_count = ZONE_COUNT * options.groups
@@ -121,7 +129,7 @@ def main() -> None:
         flags += ["--burst-start", f"{options.seconds[0]}s", "--burst-duration", f"{options.seconds[1]}s"]
         flags += ["--duration", f"{sum(options.seconds)}s", "--followers", 0, *bench_flags]
         free_shares = [options.free_share * options.speed] + [options.free_share] * (indexer_count - 1)
-        print_report(run_load(cluster, shared_cores, flags, free_shares))
+        print_report(run_load(cluster, shared_cores, flags, free_shares, options.pause_at))
 
 
 if __name__ == "__main__":
