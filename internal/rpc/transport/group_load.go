@@ -80,9 +80,10 @@ func (c *hedgedCall) isNewestNodeBacklogged(next *candidate, hedgeDelay time.Dur
 	return next.load.Node != 0 && c.getNewestLoad().QueueDelay > hedgeFactor*hedgeDelay
 }
 
-// isGroupOverloaded is false if the group no longer hears from the newest attempt's node.
+// isGroupOverloaded needs loads from after the start of the newest attempt, which show that the group still hears from its node.
 func (c *hedgedCall) isGroupOverloaded(next *candidate) bool {
-	return c.request.MayYield && min(next.load.QueueDelay, c.getNewestLoad().QueueDelay) >= overloadedQueueDelay
+	return c.request.MayYield && c.groupLoadAt.After(c.newest.startedAt) &&
+		min(next.load.QueueDelay, c.getNewestLoad().QueueDelay) >= overloadedQueueDelay
 }
 
 // computeMinHedgeDelay returns the least age of an attempt that is hedged to member.

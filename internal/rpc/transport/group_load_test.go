@@ -97,6 +97,10 @@ func TestReadThatYieldsIsNotHedgedInAnOverloadedGroup(t *testing.T) {
 	require.False(t, isHedgeDue(first, second))
 	require.True(t, isHedgeDue(second), "the group does not hear from the first member")
 	require.True(t, isHedgeDue(first, protocol.MemberLoad{Node: 2}), "the second member has recovered")
-	now = now.Add(overloadedHedgeDelay)
+	require.False(t, isHedgeDue(first, second))
+	call.newest.startedAt = now.Add(time.Second)
+	delay, _ := call.planHedge(now.Add(5*time.Second), &call.candidates[1])
+	require.Negative(t, delay, "the loads are older than the attempt")
+	now = now.Add(2 * overloadedHedgeDelay)
 	require.True(t, isHedgeDue(first, second))
 }

@@ -85,6 +85,8 @@ func (b *balancer) publishLoad(sample balancing.Sample) {
 	self := b.environment.Self.ID
 	group, _ := b.environment.Views.Get().FindGroupOf(self)
 	peers := slices.DeleteFunc(slices.Clone(group.Members), func(member cluster.NodeID) bool { return member == self })
+	status := b.feedHost.status.Load()
+	sample.IsLagging = status.IsLagging() || !status.CurrentSlots.ContainsAll(group.Slots)
 	b.mutex.Lock()
 	report, loads := b.controller.Update(b.environment.Now(), self, peers, sample)
 	subscriptionPercent := b.controller.GetSubscriptionShedPercent()
@@ -95,10 +97,7 @@ func (b *balancer) publishLoad(sample balancing.Sample) {
 		return
 	}
 	b.shedPercent.Store(uint64(report.Load.ShedPercent))
-	// A member that refuses reads has a low load, and must not attract them.
-	if status := b.feedHost.status.Load(); !status.IsLagging() && status.CurrentSlots.ContainsAll(group.Slots) {
-		for _, peer := range peers {
-			b.environment.Sender.Send(protocol.AddressOf(peer), report)
-		}
+	for _, peer := range peers {
+		b.environment.Sender.Send(protocol.AddressOf(peer), report)
 	}
 }

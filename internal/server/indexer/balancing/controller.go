@@ -8,6 +8,7 @@ package balancing
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/civet-labs/cutlog/internal/model/cluster"
@@ -44,7 +45,9 @@ type Sample struct {
 	UsedCores, AvailableCores float64
 	// A read waits for a processor as long as a timer is late, and then for a permit.
 	TimerDelay, PermitDelay time.Duration
-	ReadRate                float64
+	// IsLagging means that the member refuses reads which another could serve.
+	IsLagging bool
+	ReadRate  float64
 }
 
 type peerReport struct {
@@ -99,6 +102,9 @@ func (c *Controller) Update(
 		c.integral, c.subscriptionShare = 0, 0
 		return nil, nil
 	}
+	if sample.IsLagging {
+		own.ShedPercent = 100
+	}
 	return &protocol.ReportLoad{Load: own, IsBusy: isBusy, HasReads: hasReads}, append(group, own)
 }
 
@@ -121,6 +127,8 @@ func (c *Controller) addSample(sample Sample) protocol.MemberLoad {
 }
 
 func (c *Controller) updateShedShare(pressure float64, queueDelay time.Duration, peers []protocol.MemberLoad) float64 {
+	// A member that lags has a low pressure, and takes no reads.
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer protocol.MemberLoad) bool { return peer.ShedPercent == 100 })
 	if len(peers) == 0 {
 		c.integral, c.subscriptionShare = 0, 0
 		return 0

@@ -24,7 +24,7 @@ type modelMember struct {
 	speed, backlogSeconds float64
 	// shedShare is what the member announces, and knownShedShare the mean of what the clients have heard.
 	shedShare, knownShedShare float64
-	isSilent                  bool
+	isSilent, isLagging       bool
 }
 
 // modelGroup has one member in each of three zones.
@@ -64,7 +64,8 @@ func (g *modelGroup) updateMember(index int, readCores float64) {
 	demand := (fixedCores + readCores) * (0.9 + 0.2*g.random.Float64())
 	usedCores := min(demand+member.backlogSeconds*member.speed/seconds, member.speed)
 	member.backlogSeconds = max(member.backlogSeconds+(demand-usedCores)/member.speed*seconds, 0)
-	sample := Sample{usedCores, member.speed, 0, time.Duration(member.backlogSeconds * float64(time.Second)), 5000 * readCores}
+	sample := Sample{UsedCores: usedCores, AvailableCores: member.speed, IsLagging: member.isLagging, ReadRate: 5000 * readCores}
+	sample.PermitDelay = time.Duration(member.backlogSeconds * float64(time.Second))
 	peers := []cluster.NodeID{cluster.NodeID((index+1)%memberCount + 1), cluster.NodeID((index+2)%memberCount + 1)}
 	report, _ := member.Update(g.now, cluster.NodeID(index+1), peers, sample)
 	if member.shedShare = 0; report != nil {
@@ -157,12 +158,21 @@ func TestMemberWithSilentPeersShedsNothing(t *testing.T) {
 	require.Zero(t, group.members[0].shedShare)
 }
 
+func TestLaggingMemberAttractsNoReads(t *testing.T) {
+	group := newModelGroup(500*time.Millisecond, 1, 1, 1)
+	group.readCores, group.members[2].isLagging = [...]float64{0.45, 0.45, 0.45}, true
+	_, shares := group.runFor(time.Minute)
+	require.Less(t, slices.Max(shares), 0.2)
+	require.EqualValues(t, 1, group.members[2].shedShare)
+}
+
 func TestQueueDelayAloneShedsReadsAndSubscriptions(t *testing.T) {
 	var controller Controller
 	var loads []protocol.MemberLoad
+	sample := Sample{UsedCores: 0.4, AvailableCores: 1, TimerDelay: 100 * time.Millisecond, ReadRate: 1000}
 	for now := time.Duration(0); now < 20*time.Second; now += UpdateInterval {
 		controller.HandleReport(now, &protocol.ReportLoad{Load: protocol.MemberLoad{Node: 2, UtilizationPercent: 40}})
-		_, loads = controller.Update(now, 1, []cluster.NodeID{2}, Sample{0.4, 1, 100 * time.Millisecond, 0, 1000})
+		_, loads = controller.Update(now, 1, []cluster.NodeID{2}, sample)
 	}
 	require.Equal(t, []protocol.MemberLoad{
 		{Node: 2, UtilizationPercent: 40}, {Node: 1, UtilizationPercent: 40, QueueDelay: 100 * time.Millisecond, ShedPercent: 100},
