@@ -43,7 +43,7 @@ a stall of 150 ms into waits of 1.5 s.
 - Only flows with at most 16 queued reads pool their turns. A flooding client keeps exactly its own share, and so do all calls but reads of files.
 - A client with one edit at a time would have nothing to do for 10 s. The first version let a client without any result for a second hedge its read.
   In a group that only such clients use, that would double the requests, so it was removed. Now a client lets its reads yield only after it has started one while an older one waited. A gateway never does.
-- A read that yields is not hedged while both members report a backlog. It would be the newest at the other, and displace another read.
+- A read is [not hedged](group-balancing.md#hedges) while both members report a backlog. It would be the newest at the other, and displace another read.
 
 ## Real processes
 

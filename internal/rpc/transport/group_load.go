@@ -16,9 +16,11 @@ const (
 	// grows to saturatedHedgeDelay, from busyUtilizationPercent to saturatedUtilizationPercent (journal/group-balancing.md).
 	busyUtilizationPercent, saturatedUtilizationPercent = 60, 90
 	saturatedHedgeDelay                                 = 100 * time.Millisecond
-	// A member with a QueueDelay of overloadedQueueDelay serves its newest reads first, so a hedge would only displace another read.
-	// overloadedHedgeDelay exceeds the time for which a read yields.
-	overloadedQueueDelay, overloadedHedgeDelay = 250 * time.Millisecond, 15 * time.Second
+	// Between two members with a QueueDelay of overloadedQueueDelay, a hedge would only displace another read.
+	overloadedQueueDelay = 50 * time.Millisecond
+	// It is still due after overloadedHedgeDelay, which exceeds the time for which a read yields to newer ones,
+	// and once the group has been silent for groupSilenceTimeout beyond the usual hedge delay.
+	overloadedHedgeDelay, groupSilenceTimeout = 15 * time.Second, 2 * time.Second
 )
 
 // SetGroupLoad sets CallResponse.GroupLoad of the following responses. The caller must not modify members afterwards.
@@ -80,10 +82,17 @@ func (c *hedgedCall) isNewestNodeBacklogged(next *candidate, hedgeDelay time.Dur
 	return next.load.Node != 0 && c.getNewestLoad().QueueDelay > hedgeFactor*hedgeDelay
 }
 
-// isGroupOverloaded needs loads from after the start of the newest attempt, which show that the group still hears from its node.
+// isGroupOverloaded is false if the group no longer hears from the newest attempt's node, or if that is far slower than next.
 func (c *hedgedCall) isGroupOverloaded(next *candidate) bool {
-	return c.request.MayYield && c.groupLoadAt.After(c.newest.startedAt) &&
-		min(next.load.QueueDelay, c.getNewestLoad().QueueDelay) >= overloadedQueueDelay
+	return c.profile.Class == protocol.PointClass && !c.profile.IsLongPoll && next.load.QueueDelay >= overloadedQueueDelay &&
+		c.getNewestLoad().QueueDelay >= overloadedQueueDelay && !c.isNewestNodeBacklogged(next, computeMinHedgeDelay(next.load))
+}
+
+// planOverloadedHedge returns how long a hedge to next must still wait, if isGroupOverloaded.
+func (c *hedgedCall) planOverloadedHedge(now time.Time, next *candidate) time.Duration {
+	age := now.Sub(c.newest.startedAt)
+	silence := min(age, now.Sub(c.groupLoadAt))
+	return min(overloadedHedgeDelay-age, groupSilenceTimeout+computeMinHedgeDelay(next.load)-silence)
 }
 
 // computeMinHedgeDelay returns the least age of an attempt that is hedged to member.

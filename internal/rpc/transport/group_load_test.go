@@ -80,27 +80,26 @@ func TestHedgeDelayFollowsTheAnnouncedLoads(t *testing.T) {
 	}
 }
 
-func TestReadThatYieldsIsNotHedgedInAnOverloadedGroup(t *testing.T) {
+func TestReadIsNotHedgedBetweenMembersWithBacklogs(t *testing.T) {
 	now := time.Now()
 	call := newGroupCall(t, now, 0, 0)
-	call.request.MayYield = true
 	call.newest = &attempt{link: call.findLink(1), startedAt: now.Add(-10 * time.Second), wasConnected: true}
 	call.candidates[0].running = call.newest
-	isHedgeDue := func(members ...protocol.MemberLoad) bool {
+	call.newest.link.updateState(func() { call.newest.link.isSuspect = true })
+	isHedgeDue := func(silence time.Duration, members ...protocol.MemberLoad) bool {
 		now = now.Add(1)
 		receiveGroupLoad(call, 2, now, members...)
 		call.applyGroupLoad(now)
-		delay, _ := call.planHedge(now, &call.candidates[1])
+		delay, _ := call.planHedge(now.Add(silence), &call.candidates[1])
 		return delay <= 0
 	}
-	first, second := protocol.MemberLoad{Node: 1, QueueDelay: time.Second}, protocol.MemberLoad{Node: 2, QueueDelay: time.Second}
-	require.False(t, isHedgeDue(first, second))
-	require.True(t, isHedgeDue(second), "the group does not hear from the first member")
-	require.True(t, isHedgeDue(first, protocol.MemberLoad{Node: 2}), "the second member has recovered")
-	require.False(t, isHedgeDue(first, second))
-	call.newest.startedAt = now.Add(time.Second)
-	delay, _ := call.planHedge(now.Add(5*time.Second), &call.candidates[1])
-	require.Negative(t, delay, "the loads are older than the attempt")
-	now = now.Add(2 * overloadedHedgeDelay)
-	require.True(t, isHedgeDue(first, second))
+	first := protocol.MemberLoad{Node: 1, QueueDelay: overloadedQueueDelay}
+	second := protocol.MemberLoad{Node: 2, QueueDelay: overloadedQueueDelay}
+	require.False(t, isHedgeDue(groupSilenceTimeout, first, second))
+	require.True(t, isHedgeDue(2*groupSilenceTimeout, first, second))
+	require.True(t, isHedgeDue(0, second), "the group does not hear from the first member")
+	require.True(t, isHedgeDue(0, first, protocol.MemberLoad{Node: 2}), "the second member has recovered")
+	require.True(t, isHedgeDue(0, protocol.MemberLoad{Node: 1, QueueDelay: time.Second}, second), "the first member is far slower")
+	now = now.Add(overloadedHedgeDelay)
+	require.True(t, isHedgeDue(0, first, second))
 }

@@ -251,14 +251,13 @@ func (c *hedgedCall) planHedge(now time.Time, next *candidate) (_ time.Duration,
 	delay := classPolicies[c.profile.Class].minHedgeDelay
 	if state.isDown {
 		return 0, false
+	} else if c.isGroupOverloaded(next) {
+		return c.planOverloadedHedge(now, next), true
 	} else if state.isSuspect {
 		return delay - age, false
 	}
 	if c.newest.isReceiving(now) { // a second copy would halve the rate of a slow link
 		return minCheckInterval, false
-	}
-	if c.isGroupOverloaded(next) {
-		return overloadedHedgeDelay - age, true
 	}
 	alternative := c.findLink(next.node).getState()
 	if delay = max(delay, computeMinHedgeDelay(next.load)); !c.isNewestNodeBacklogged(next, delay) {
