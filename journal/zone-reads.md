@@ -17,6 +17,8 @@ A client chose among a group's indexers by expected wait, so with three zones tw
 The first two were rejected by reasoning. The others were measured on three saturated cores of a shared machine, where the median read took 9 to 26 ms, so the runs differ by more than their rules.
 The shares count every point call that reached an indexer, hedges included. A slow indexer competes by expected wait as before, so when all are slow the load still spreads. Its last latency decays, and one read in time restores it.
 
+A busy group now also [tells its clients](group-balancing.md) which share of the reads should leave the zone.
+
 ## Placement
 
 A pair lacks one of three zones, so a third of all reads would cross whatever the client does. New groups therefore have three members once the indexers are in three zones, and `cluster init` plans three
