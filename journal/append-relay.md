@@ -80,3 +80,9 @@ After a pause of 2 s and 3 s with about a twentieth of its time, a server pulled
 
 It did not reproduce on one machine, with or without relays, as in [two earlier searches](search-for-stalls.md#a-paused-log-server). So this work cannot claim to have removed it.
 The two survivors now handle about 1.6 packets for a save each instead of 2.5, and serve no duplicate pulls, which would help if their load was the cause.
+With the final rules, on a busier machine, the longest saves of three runs with a pause were 140, 220 and 114 ms.
+
+## Clocks
+
+The clocks of the 100 servers differ by up to 10 ms, so a batch arrives at a random phase of its peer's flushes there. With different clocks and 20% stolen, the simulated median save is 29.4 ms relayed and 25.1 direct;
+with equal ones, 27.6 and 25.4. A relay could learn each peer's phase from its batches. That would gain about 2 ms, and was not built.
