@@ -27,7 +27,7 @@ A fixed delay of 100 ms would limit a program that walks a tree to ten directori
 
 **The cost:** a walker that shares a process with many other listings waits for their batches, and takes up to 11 times as long for each directory with 20 groups.
 
-A batch only ever supplies first pages. After a redirect, an error, an outage, a position that needs the archive, or 64 KiB of pages, the listing sends its own request as before.
+A batch only ever supplies first pages. After a redirect, an error, an outage, a position that needs the archive or [that the indexer lacks](bugs/old-listing-waited-for-its-batch.md), or 64 KiB of pages, the listing sends its own request as before.
 So one listing cannot fail another, and errors keep their causes.
 
 A model of these rules, with 110 arrivals a second:

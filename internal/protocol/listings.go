@@ -40,7 +40,7 @@ func (m *ListDirectories) Code(c *codec.Coder) {
 	codec.Uint(c, &m.MaxPageBytes)
 }
 
-// DirectoryPages has one element of Pages for each query. It is nil if the query is invalid, needs the archive,
+// DirectoryPages has one element of Pages for each query. It is nil if the query is invalid, needs the archive, is ahead of the indexer,
 // or follows MaxPointBytes of other pages. The caller then sends a ReadTree, so no query delays or fails the others.
 type DirectoryPages struct {
 	SlotResponse

@@ -51,7 +51,12 @@ func TestBatchOfListingsHasThePagesOfSingleOnes(t *testing.T) {
 	require.Less(t, byteCount, 2*protocol.MaxPointBytes+1<<10)
 
 	request.Queries[0].Position = 3
-	requireRefusal(f, protocol.ListDirectoriesCall, request, apierror.PositionNotPublished)
+	response, _, err = transport.Call(f.ctx, f.dialer, target, protocol.ListDirectoriesCall, &request)
+	require.NoError(t, err)
+	require.Nil(t, response.Pages[0], "a position that the indexer lacks gets no page")
+	require.NotNil(t, response.Pages[1])
+	unpublished := protocol.ListDirectories{Slots: cluster.AllSlots, Queries: request.Queries[:1]}
+	requireRefusal(f, protocol.ListDirectoriesCall, unpublished, apierror.PositionNotPublished)
 	request.Queries = append(request.Queries, protocol.DirectoryQuery{})
 	requireRefusal(f, protocol.ListDirectoriesCall, request, apierror.LimitExceeded)
 }
