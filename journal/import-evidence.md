@@ -25,7 +25,7 @@ The store's versions are its retained changes. Before those come samples: the tr
 Renames link the paths of a file: git's on both sides, those of single upstream commits, and the files that the store deleted in its last 50,000 operations or since a recent export.
 
 Missing evidence is a conflict of the whole file in four cases: an unsettled export has neither tree nor commit; a recent version is redacted; an earlier release may have exported collected history;
-or agents saved it [after versions that cannot be read](bugs/collected-patch-undid-a-revert.md), and either restored it or made an edit that upstream lacks.
+or agents saved it [after versions that cannot be read](bugs/collected-patch-undid-a-revert.md), and either restored it or made an edit that upstream lacks. [Taken exports limit the last case](bugs/collected-gap-conflicted-in-the-nightly-cycle.md).
 
 ## What was tried
 
@@ -80,4 +80,4 @@ The scan reads at most 16 operations for each changed file. Older history still 
 
 ## What stays open
 
-A revert can still be undone by a patch whose change `gc` has removed [without a trace](bugs/collected-patch-undid-a-revert.md).
+A revert can still be undone by a patch whose change `gc` has removed [without a trace](bugs/collected-patch-undid-a-revert.md), or [after upstream has taken an export](bugs/collected-gap-conflicted-in-the-nightly-cycle.md).

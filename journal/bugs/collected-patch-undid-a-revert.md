@@ -22,6 +22,8 @@ The fix has the third row's range, with the exception for taken content.
 
 **Cost.** After `gc`, upstream's change of a file with older unmerged edits is a conflict, although the lines are apart. So is one of a file with over 10,000 versions whose edits are unmerged. Import before `gc` to avoid it.
 
+That cost broke the nightly cycle, so the rule was [narrowed for repositories that take exports](collected-gap-conflicted-in-the-nightly-cycle.md).
+
 **What remains.** A collection keeps no trace of a replaced version or a deleted path. So a store in which agents made and undid a change equals one in which they never did, in three cases:
 
 - They created the file and deleted it. Only a conflict for every new file of upstream would cover that.

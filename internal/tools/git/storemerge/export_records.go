@@ -119,6 +119,17 @@ func (b *Bases) GetSettlement() (position uint64, isNew bool) {
 	return position, position > b.settledPosition || !b.recordsExports
 }
 
+// getSettledPosition returns the position through which this merge or an earlier one has settled the exports.
+func (b *Bases) getSettledPosition() uint64 {
+	position, _ := b.GetSettlement()
+	return max(position, b.settledPosition)
+}
+
+// takesExports reports whether upstream has taken an export. One of a prefix is never settled, so its existence counts.
+func (b *Bases) takesExports() bool {
+	return b.getSettledPosition() > 0 || slices.ContainsFunc(b.exports, func(listed export) bool { return listed.HasPrefix })
+}
+
 // settleExport says that upstream has a change which the first export from position on had.
 func (b *Bases) settleExport(position uint64) {
 	for _, listed := range slices.Backward(b.exports) {

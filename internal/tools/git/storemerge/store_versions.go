@@ -335,13 +335,15 @@ func (l *versionLister) insertParents(ctx context.Context, steps []step, firstSa
 }
 
 // findGap returns the version at file.floor, if agents saved it and no sample shows the one before.
+// A settled one counts only while it is current.
 // before is the file of the preceding import, unless a sample lies between the two.
 func (l *versionLister) findGap(ctx context.Context, file *mergedFile) (after *step, before gitrepo.File, _ error) {
 	oldest := file.storeSteps[slices.IndexFunc(file.storeSteps, func(listed step) bool { return listed.Position <= file.floor })]
 	position := oldest.entry.Version
 	parent := l.findImportAt(position - 1)
 	isImport := func(attempt lineage.Attempt) bool { return attempt.Commit != "" && attempt.ContainsChange(position) }
-	if position <= parent.position+1 || slices.ContainsFunc(l.lineage.Attempts, isImport) ||
+	isSuperseded := position <= l.getSettledPosition() && position != file.storeSteps[0].entry.Version
+	if position <= parent.position+1 || isSuperseded || slices.ContainsFunc(l.lineage.Attempts, isImport) ||
 		slices.ContainsFunc(l.samples, func(tree sample) bool { return tree.position+1 == position }) {
 		return nil, before, nil
 	}
