@@ -33,12 +33,12 @@ func TestBulkCallsGetTheirShareOfTimeBesideABacklog(t *testing.T) {
 				time.Sleep(step)
 				synctest.Wait()
 				points = append(points, h.submitTask(&client))
+				h.requireStarted(points[index])
 				h.Finish(points[index], 0)
 			}
 			synctest.Wait()
 			require.InDelta(t, stepCount/4/bulkStepCount, finishedCount.Load(), 4)
-			h.Finish(points[stepCount], 0)
-			h.Finish(points[stepCount+1], 0)
+			h.requireOrder(points[stepCount:]...)
 			time.Sleep(time.Minute)
 		})
 	}

@@ -115,6 +115,7 @@ func TestBulkYieldsToPointReadsWithoutStarving(t *testing.T) {
 		h.submitTask(&client, func(task *Task) { task.Class = protocol.BulkClass })
 		for _, point := range points[:startsPerLowerClassStart-1] {
 			require.Zero(t, h.GetStatistics(protocol.BulkClass).RunningCount)
+			h.requireStarted(point)
 			h.Finish(point, 0)
 		}
 		require.Equal(t, 1, h.GetStatistics(protocol.BulkClass).RunningCount)
