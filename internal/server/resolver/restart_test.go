@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/civet-labs/cutlog/internal/model/apierror"
@@ -44,6 +45,8 @@ type diskFixture struct {
 	pipeline *pipeline.Pipeline
 	log      bytes.Buffer
 	stop     func()
+	// flushesEachBlock makes the chunks' boundaries independent of when the store's writer runs.
+	flushesEachBlock bool
 }
 
 func newDiskFixture(t *testing.T, seed uint64, files vfs.FS) *diskFixture {
@@ -90,7 +93,11 @@ func (f *diskFixture) generateChanges(count int) {
 	}
 	f.pipeline.ResolveChanges(
 		f.changes[f.pipeline.State.GetHead().Position:],
-		pipeline.PublishInOrder(func(resolved *block.Block) { f.store.Append(resolved.Encode()) }),
+		pipeline.PublishInOrder(func(resolved *block.Block) {
+			if f.store.Append(resolved.Encode()); f.flushesEachBlock {
+				assert.NoError(f, f.store.FlushThrough(f.Context(), resolved.Through.Position))
+			}
+		}),
 	)
 }
 
@@ -166,6 +173,7 @@ func TestRestartReplaysOnlyWhatFollowsTheSnapshot(t *testing.T) {
 func TestDamageToAnyFileIsDetectedOrHarmless(t *testing.T) {
 	intact := vfs.NewCrashableMem()
 	f := newDiskFixture(t, 0, intact)
+	f.flushesEachBlock = true
 	f.startStore()
 	f.generateChanges(400)
 	require.NoError(t, f.writeSnapshot())
