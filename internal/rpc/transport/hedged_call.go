@@ -300,8 +300,13 @@ func (c *hedgedCall) collectResults(now time.Time) *attempt {
 
 func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool) {
 	isPointRead := c.profile.Class == protocol.PointClass && !c.profile.IsLongPoll
+	// A link's latency applies to all point reads, so it omits the time for which this one waited for an event, such as its position.
+	var waitTime time.Duration
+	if winner.response != nil {
+		waitTime = winner.response.WaitTime
+	}
 	if latency := now.Sub(winner.startedAt); winner.err == nil && c.profile.IsLongPoll {
-		c.latency.AddSample(latency - winner.response.WaitTime)
+		c.latency.AddSample(latency - waitTime)
 	} else if winner.err == nil {
 		c.latency.AddSample(latency)
 		if c.dialer.Zone != "" && winner.wasConnected {
@@ -309,9 +314,10 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 			winner.link.recordSample(func() { winner.link.recordTimeliness(isLate) })
 		}
 		if winner.wasConnected && isPointRead {
+			linkLatency := max(latency-waitTime, 0)
 			winner.link.recordSample(func() {
-				if !c.profile.IsRepeat || latency > winner.link.getLatency(now, slowPeriod) { // it may have passed a backlog
-					winner.link.latency, winner.link.latencyAt = latency, now
+				if !c.profile.IsRepeat || linkLatency > winner.link.getLatency(now, slowPeriod) { // it may have passed a backlog
+					winner.link.latency, winner.link.latencyAt = linkLatency, now
 				}
 			})
 			c.connectStandby(winner, latency)
@@ -332,8 +338,8 @@ func (c *hedgedCall) recordWinner(now time.Time, winner *attempt, isCharged bool
 					peer.slowUntil = now.Add(slowPeriod)
 					peer.recordTimeliness(true)
 				}
-				if winner.startedAt.Before(loser.startedAt) && isPointRead && age > peer.getLatency(now, hedgeHalfLife) {
-					peer.latency, peer.latencyAt = age, now // a hedge that lost delays the next one
+				if winner.startedAt.Before(loser.startedAt) && isPointRead && age-waitTime > peer.getLatency(now, hedgeHalfLife) {
+					peer.latency, peer.latencyAt = age-waitTime, now // a hedge that lost delays the next one
 				}
 				hasDuplicatedWork = hasDuplicatedWork || !peer.isSuspect
 			})

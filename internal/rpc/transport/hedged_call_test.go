@@ -1,12 +1,15 @@
 package transport
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/civet-labs/cutlog/internal/model/apierror"
 	"github.com/civet-labs/cutlog/internal/model/cluster"
+	"github.com/civet-labs/cutlog/internal/platform/codec"
 	"github.com/civet-labs/cutlog/internal/protocol"
 	"github.com/civet-labs/cutlog/internal/rpc/retry"
 )
@@ -55,4 +58,31 @@ func TestCallPrefersTheFasterMemberUntilTheOtherSampleIsOld(t *testing.T) {
 	now = now.Add(5 * slowPeriod)
 	call.findLink(2).updateState(func() { call.findLink(2).latencyAt = now })
 	require.EqualValues(t, 1, call.selectCandidate(now).node)
+}
+
+func TestWaitForAPositionDoesNotDelayLaterHedges(t *testing.T) {
+	const waitTime = 3 * time.Second
+	for _, winnerError := range []error{nil, apierror.PositionNotPublished} {
+		now := time.Now()
+		call := newGroupCall(t, now, time.Millisecond, time.Millisecond)
+		startTime, response := now.Add(-waitTime-time.Millisecond), &protocol.CallResponse{WaitTime: waitTime}
+		call.candidates[1].running = &attempt{link: call.findLink(2), startedAt: startTime.Add(20 * time.Millisecond)}
+		winner := &attempt{link: call.findLink(1), startedAt: startTime, wasConnected: true, response: response, err: winnerError}
+		call.recordWinner(now, winner, false)
+
+		call.latency = new(retry.Latency) // another kind of call
+		for index, pausedNode := range []cluster.NodeID{2, 1} {
+			call.newest = &attempt{link: call.findLink(pausedNode), startedAt: now, wasConnected: true}
+			delay, _ := call.planHedge(now, &call.candidates[index])
+			require.Equal(t, 20*time.Millisecond, delay)
+		}
+	}
+}
+
+func TestErrorResponseHasTheHandlersWaitTime(t *testing.T) {
+	call := &inboundCall{waitTime: time.Second}
+	call.handle = func(context.Context) (codec.Value, error) {
+		return nil, apierror.New(apierror.PositionNotPublished, "position 2")
+	}
+	require.Equal(t, time.Second, call.computeResponse(t.Context()).WaitTime)
 }

@@ -64,7 +64,7 @@ type linkState struct {
 	slowUntil time.Time
 	// lateCount is the number of the last calls, up to maxLateCount, that were all slow or overtaken.
 	lateCount int
-	// latency is that of the last point read, which ended at latencyAt.
+	// latency is that of the last point read, which ended at latencyAt, without its handler's wait for events.
 	latency   time.Duration
 	latencyAt time.Time
 	// groupLoad is that of the last response, which arrived at groupLoadAt, or nil if that had none.
