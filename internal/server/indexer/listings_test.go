@@ -21,7 +21,11 @@ func TestBatchOfListingsHasThePagesOfSingleOnes(t *testing.T) {
 	f := startFixture(t)
 	f.save(makeCreation("small/first"), makeCreation("small/nested/file"))
 	f.save(append(makeBulkCreations(2000), makeCreation("small/second"))...)
-	target := transport.TargetRole(cluster.Indexer)
+	// An indexer that lags omits the pages of position 2, so the batches go to one that has answered for it.
+	newest := protocol.ReadTree{Slots: cluster.AllSlots, Position: 2, Prefix: "small", OnlyChildren: true}
+	_, node, err := transport.Call(f.ctx, f.dialer, transport.TargetRole(cluster.Indexer), protocol.ReadTreeCall, &newest)
+	require.NoError(t, err)
+	target := transport.Target{ListNodes: func(*cluster.View) []cluster.NodeID { return []cluster.NodeID{node} }}
 	request := protocol.ListDirectories{Slots: cluster.AllSlots, Queries: []protocol.DirectoryQuery{
 		{Position: 1, Prefix: "small"}, {Position: 2, Prefix: "small/"}, {Position: 1, Prefix: "bulk"}, {Position: 2, Prefix: "a/../b"},
 	}}
