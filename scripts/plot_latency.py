@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 SIZE = 'width="730" height="380"'
 LEFT, RIGHT, TOP, BOTTOM = 60, 690, 40, 330
-RATE_RANGE, LATENCY_RANGE = (4_000, 50_000), (10, 1500)
+RATE_RANGE, LATENCY_RANGE = (4_000, 65_000), (10, 4000)
 COLORS = ["#0072b2", "#777777", "#d55e00", "#009e73"]
 
 
@@ -27,10 +27,10 @@ def get_y(latency: float) -> float:
 
 
 def draw_axes() -> Iterator[str]:
-    for rate in (5_000, 10_000, 20_000, 40_000):
+    for rate in (5_000, 10_000, 20_000, 40_000, 60_000):
         yield f'<path d="M{get_x(rate)} {TOP}V{BOTTOM}" stroke="#e5e5e5"/>'
         yield f'<text x="{get_x(rate)}" y="{BOTTOM + 18}" text-anchor="middle">{rate:,}</text>'
-    for latency in (10, 30, 100, 300, 1000):
+    for latency in (10, 30, 100, 300, 1000, 3000):
         color = "#555555" if latency == 100 else "#e5e5e5"
         yield f'<path d="M{LEFT} {get_y(latency)}H{RIGHT}" stroke="{color}"/>'
         yield f'<text x="{LEFT - 6}" y="{get_y(latency) + 4}" text-anchor="end">{latency:,}</text>'
