@@ -103,3 +103,5 @@ The rate held, and receipts no longer wait behind bulk work. But the dead indexe
 Every listing and diff needs every group: indexers received 69,000 requests a second for listings, against 40,000 for reads. Rows that are keyed by the directory would remove most of those.
 Searches failed from the first second, before the fault. The tree was new, so presumably each waited for its files to be indexed; that was not profiled.
 While the tree loaded, one checkpoint waited over 85 s for a resolver's upload.
+
+[burst-on-100-servers.md](burst-on-100-servers.md) has the later runs. They show that bytes cost nearly as much as packets.
