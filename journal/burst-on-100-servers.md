@@ -25,6 +25,8 @@ From run 3 on, each machine's memory was touched first, because a new virtual ma
 | 10 | the same | a7b91947 | 27, 96 | 140,000/s for 30 s | 46, 131 ms | 94,800; 28.8 s | | yes |
 
 Runs 8 to 10 had resolvers of 4 cores. The packets of runs 7 and 9 are from the nodes' own counters.
+In run 8, a real-time process took half of each core of one indexer, from the burst's third second on.
+The fleet ran for 60 s after run 7, and verified. I meant to kill an indexer during that load, but its agents took longer to open, so the indexer died 28 s before it. The moment of a failure is thus not in those figures.
 
 ## Where the time goes
 
