@@ -35,7 +35,10 @@ The shares are computing, system calls, network, disk, stolen and waiting, in pe
 
 | Phase | Limit | Workers done: half, 90%, last | A save: median, p99 | Indexers | Log servers | Why the last were last |
 | --- | --- | --- | --- | --- | --- | --- |
-| **Before, run 5:** 20,000/s | 60 s | 60.1, 60.2, 60.2 s | 54 ms, 190 ms | 14, 6, 22, 0, 6, 51 | 8, 7, 26, 2, 5, 52 | No tail. |
+| **Before, run 1:** 20,000/s | 60 s | 60.2, 60.3, 61.5 s | 96 ms, 455 ms | 15, 8, 21, 0, 20, 36 | 9, 8, 25, 2, 20, 35 | Slower machines, which lost up to 59%. |
+| 60,000/s | 60 s | 121, 124, 125 s | 1.6 s, 43.5 s | 23, 11, 34, 0, 20, 12 | 16, 13, 37, 1, 21, 12 | All waited for 13 overloaded indexers. |
+| 20,000/s again | 60 s | 64, 66, 68 s | 340 ms, 44.6 s | 19, 9, 26, 0, 18, 28 | 13, 11, 30, 1, 21, 23 | Their backlog. |
+| **Before, run 5, on the machines of run 6:** 20,000/s | 60 s | 60.1, 60.2, 60.2 s | 54 ms, 190 ms | 14, 6, 22, 0, 6, 51 | 8, 7, 26, 2, 5, 52 | No tail. |
 | 60,000/s | 60 s | 125, 127, 129 s | 0.8 s, 65 s | 21, 10, 35, 0, 10, 24 | 13, 10, 41, 1, 6, 28 | All waited for saturated indexers. |
 | 20,000/s again | 60 s | 68, 70, 72 s | 1.3 s, 57 s | 18, 8, 28, 0, 7, 39 | 10, 7, 33, 1, 3, 44 | Their backlog. |
 | **After, run 6:** 20,000/s | 60 s | 60.1, 60.2, 60.3 s | 51 ms, 160 ms | 12, 5, 20, 0, 7, 56 | 9, 8, 22, 2, 6, 53 | No tail. |
